@@ -7,8 +7,8 @@
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
 #include "cold/measurement.h"
+#include "index/cold/search/segment_search.h"
 #include "index/cold/segment_builder.h"
-#include "index/cold/segment_search.h"
 
 namespace kestrel::cold {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "base/bytes.h"
 #include "cluster/manifest/feature_level.h"
-#include "roles/log/deduplication.h"
-#include "roles/log/product_set.h"
-#include "roles/log/version_table.h"
+#include "roles/log/state/deduplication.h"
+#include "roles/log/state/product_set.h"
+#include "roles/log/state/version_table.h"
 
 namespace kestrel::log {
 namespace {

@@ -1,7 +1,7 @@
 #include "cell_scan/cell_index.h"
 
-#include "index/cold/arrays.h"
-#include "index/cold/clustering.h"
+#include "index/cold/encoding/clustering.h"
+#include "index/cold/format/arrays.h"
 
 namespace kestrel::cell_scan {
 namespace {

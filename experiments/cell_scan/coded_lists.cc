@@ -1,7 +1,7 @@
 #include "cell_scan/coded_lists.h"
 
 #include "base/parallel.h"
-#include "index/cold/arrays.h"
+#include "index/cold/format/arrays.h"
 
 namespace kestrel::cell_scan {
 namespace {

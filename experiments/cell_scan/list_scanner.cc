@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cell_scan/lanes.h"
-#include "index/cold/arrays.h"
+#include "index/cold/format/arrays.h"
 
 namespace kestrel::cell_scan {
 namespace {

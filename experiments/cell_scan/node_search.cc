@@ -1,6 +1,6 @@
 #include "cell_scan/node_search.h"
 
-#include "index/cold/arrays.h"
+#include "index/cold/format/arrays.h"
 
 namespace kestrel::cell_scan {
 namespace {

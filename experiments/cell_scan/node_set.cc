@@ -2,7 +2,7 @@
 
 #include <Eigen/Eigenvalues>
 
-#include "index/cold/arrays.h"
+#include "index/cold/format/arrays.h"
 
 namespace kestrel::cell_scan {
 namespace {

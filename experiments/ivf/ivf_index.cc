@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/parallel.h"
-#include "index/cold/arrays.h"
-#include "index/cold/clustering.h"
+#include "index/cold/encoding/clustering.h"
+#include "index/cold/format/arrays.h"
 #include "ivf/list_frontier.h"
 
 namespace kestrel::ivf {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "index/cold/centroid_tree.h"
-#include "index/cold/page_reader.h"
+#include "index/cold/format/centroid_tree.h"
+#include "index/cold/format/page_reader.h"
 #include "index/common/hit_collector.h"
 
 namespace kestrel::ivf {

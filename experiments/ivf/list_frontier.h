@@ -5,7 +5,7 @@
 #include <queue>
 #include <vector>
 
-#include "index/cold/centroid_tree.h"
+#include "index/cold/format/centroid_tree.h"
 
 namespace kestrel::ivf {
 

@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "cold/measurement.h"
-#include "index/cold/arrays.h"
-#include "index/cold/cell_frontier.h"
-#include "index/cold/segment_search.h"
+#include "index/cold/format/arrays.h"
+#include "index/cold/search/cell_frontier.h"
+#include "index/cold/search/segment_search.h"
 
 namespace kestrel::cold {
 namespace {

@@ -2,7 +2,7 @@
 #include "base/bytes.h"
 #include "cluster/row_file/row_file.h"
 #include "fuzz/targets.h"
-#include "index/cold/segment_search.h"
+#include "index/cold/search/segment_search.h"
 #include "index/hot/hot_index.h"
 #include "support/temporary_directory.h"
 

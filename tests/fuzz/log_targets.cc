@@ -6,9 +6,9 @@
 #include "cluster/manifest/layout.h"
 #include "fuzz/targets.h"
 #include "roles/gateway/query/topology.h"
-#include "roles/log/log_state_machine.h"
 #include "roles/log/replica/segment_store.h"
 #include "roles/log/replica/snapshot_store.h"
+#include "roles/log/state/log_state_machine.h"
 #include "support/temporary_directory.h"
 
 namespace kestrel::fuzz {

@@ -24,7 +24,8 @@ TEST_TARGETS = {
     "scenarios": "simulation_test",
     "raft": "raft_test",
     "builder": "builder_test",
-    "log_node": "log_test",
+    "log_state": "log_state_test",
+    "log_archive": "log_archive_test",
 }
 
 

@@ -1,5 +1,5 @@
 // The commit marker, with the production updater on a simulated store.
-#include "roles/log/commit_marker.h"
+#include "roles/log/archive/commit_marker.h"
 
 #include <gmock/gmock.h>
 

@@ -4,8 +4,8 @@
 #include <array>
 #include <deque>
 
-#include "roles/log/archiver.h"
-#include "roles/log/commit_marker.h"
+#include "roles/log/archive/archiver.h"
+#include "roles/log/archive/commit_marker.h"
 #include "roles/log/replica/driver.h"
 #include "simulation/scheduler.h"
 

@@ -3,7 +3,7 @@
 #include "base/secrets.h"
 #include "base/version.h"
 #include "cluster/manifest/update.h"
-#include "roles/log/log_state_machine.h"
+#include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::simulation {
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <random>
 
+#include "index/cold/search/segment_search.h"
 #include "index/cold/segment_builder.h"
-#include "index/cold/segment_search.h"
 #include "index/common/capped_search.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"

@@ -1,5 +1,5 @@
-// Which role may call and serve each RPC method. roles/log/access_guard.h also checks the contents
-// of the requests that change the log.
+// Which role may call and serve each RPC method. roles/log/service/access_guard.h also checks the
+// contents of the requests that change the log.
 #pragma once
 
 #include "cluster/config/cluster_config.h"

@@ -1,6 +1,3 @@
-kestrel_add_library(cold
-  DEPENDS kestrel_graph kestrel_index kestrel_simd absl::flat_hash_map absl::flat_hash_set
-          absl::inlined_vector Eigen3::Eigen PkgConfig::uring spdlog::spdlog
-  TEST_DEPENDS kestrel_dataset kestrel_synthetic)
+kestrel_add_library(cold DEPENDS kestrel_cold_search
+                    TEST_DEPENDS kestrel_dataset kestrel_synthetic)
 target_compile_options(kestrel_cold PRIVATE -fno-trapping-math)
-target_link_libraries(kestrel_cold PRIVATE $<LINK_ONLY:Boost::context>)

@@ -1,12 +1,12 @@
 #include "index/cold/segment_builder.h"
 
 #include "base/parallel_tasks.h"
-#include "index/cold/arrays.h"
-#include "index/cold/block_graph.h"
-#include "index/cold/cell_encoder.h"
-#include "index/cold/cold_segment.h"
-#include "index/cold/node_grouping.h"
-#include "index/cold/row_attributes.h"
+#include "index/cold/encoding/block_graph.h"
+#include "index/cold/encoding/cell_encoder.h"
+#include "index/cold/encoding/node_grouping.h"
+#include "index/cold/encoding/row_attributes.h"
+#include "index/cold/format/arrays.h"
+#include "index/cold/search/cold_segment.h"
 
 namespace kestrel::cold {
 namespace {

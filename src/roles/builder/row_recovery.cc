@@ -6,7 +6,7 @@
 
 #include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/hot/hot_index.h"
 #include "io/store/directory_store.h"
 #include "io/store/pending_request.h"

@@ -9,7 +9,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/row_file/row_set.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/cold/segment_builder.h"
 #include "index/common/format_version.h"
 #include "index/common/row_costs.h"

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/bytes.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/footprint.h"
 #include "support/status_assertions.h"

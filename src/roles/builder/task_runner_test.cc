@@ -8,7 +8,7 @@
 #include "cluster/manifest/task_factory.h"
 #include "cluster/manifest/time_bounds.h"
 #include "cluster/routing/router.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/common/row_costs.h"
 #include "io/store/pending_request.h"
 #include "roles/builder/row_recovery.h"

@@ -1,2 +1,1 @@
-kestrel_add_library(log DEPENDS kestrel_archive kestrel_log_client kestrel_record kestrel_replica
-                    kestrel_summary)
+kestrel_add_library(log DEPENDS kestrel_log_service)

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/config/node_context.h"
-#include "roles/log/log_state_machine.h"
+#include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::log {
 

@@ -12,12 +12,12 @@
 #include "cluster/manifest/feature_level.h"
 #include "cluster/proto/log_methods.h"
 #include "io/rpc/wait_for_result.h"
-#include "roles/log/access_guard.h"
-#include "roles/log/archiver.h"
-#include "roles/log/commit_marker.h"
+#include "roles/log/archive/archiver.h"
+#include "roles/log/archive/commit_marker.h"
 #include "roles/log/initialization.h"
-#include "roles/log/leader_service.h"
-#include "roles/log/read_service.h"
+#include "roles/log/service/access_guard.h"
+#include "roles/log/service/leader_service.h"
+#include "roles/log/service/read_service.h"
 
 namespace kestrel::log {
 namespace {

@@ -1,6 +1,6 @@
 #include "roles/search_node/cold_segment.h"
 
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 
 namespace kestrel::search_node {
 namespace {

@@ -1,6 +1,6 @@
 #include "roles/search_node/id_lister.h"
 
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
 

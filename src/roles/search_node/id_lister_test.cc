@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/tier.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/search/cold_segment.h"
 #include "index/cold/segment_builder.h"
 #include "index/hot/hot_index.h"
 #include "support/status_assertions.h"

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "cluster/proto/packed_hit.h"
 #include "cluster/proto/search_methods.h"
-#include "index/cold/segment_search.h"
+#include "index/cold/search/segment_search.h"
 #include "index/common/capped_search.h"
 #include "index/hot/hot_index.h"
 #include "roles/search_node/id_lister.h"

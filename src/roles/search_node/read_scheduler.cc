@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "cluster/proto/search_methods.h"
-#include "index/cold/page_reader.h"
+#include "index/cold/format/page_reader.h"
 #include "roles/search_node/read_executor.h"
 
 namespace kestrel::search_node {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "index/cold/fiber_runner.h"
+#include "index/cold/search/fiber_runner.h"
 #include "io/rpc/event_loop.h"
 #include "io/rpc/method.h"
 #include "roles/search_node/read_queue.h"

@@ -1,0 +1,1 @@
+kestrel_add_library(log_archive DEPENDS kestrel_log_state TEST_DEPENDS kestrel_log)

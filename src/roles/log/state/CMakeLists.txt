@@ -1,0 +1,3 @@
+kestrel_add_library(log_state
+  DEPENDS kestrel_archive kestrel_log_client kestrel_record kestrel_replica kestrel_summary
+  TEST_DEPENDS kestrel_log)

@@ -1,0 +1,159 @@
+#include "roles/log/state/replacement_index.h"
+
+#include <absl/container/btree_set.h>
+
+namespace kestrel::log {
+namespace {
+
+constexpr TimeMs kMaxGenerationDurationMs = 24 * TimeMs{3'600'000};
+constexpr std::size_t kFullGenerationCount = 8;
+constexpr std::size_t kEntriesPerBlock = 100'000;
+
+template <typename Entry>
+void insert_entries(std::vector<Entry> entries, PersistentSet<Entry>& set) {
+  std::sort(entries.begin(), entries.end());
+  std::vector<typename PersistentSet<Entry>::Edit> edits;
+  for (const Entry& entry : entries) {
+    if (edits.empty() || edits.back().item < entry) edits.push_back({entry, /*is_insertion=*/true});
+  }
+  set.apply_edits(edits);
+}
+
+}  // namespace
+
+void ReplacementIndex::add_replacement(const pb::ImageUpload& upload, std::uint64_t version,
+                                       TimeMs time_ms) {
+  add_images(upload, std::vector(upload.image_ids_size(), std::optional(version)), time_ms);
+}
+
+void ReplacementIndex::add_images(const pb::ImageUpload& upload,
+                                  std::span<const std::optional<std::uint64_t>> versions,
+                                  TimeMs time_ms) {
+  std::vector<ImageEntry> images;
+  std::vector<MerchantEntry> merchants;
+  std::uint64_t max_version = 0;
+  for (int index = 0; index < upload.image_ids_size(); ++index) {
+    if (!versions[index]) continue;
+    const std::uint64_t version = versions[index].value_or(0);
+    max_version = std::max(max_version, version);
+    images.push_back({upload.image_ids(index), version});
+    merchants.push_back({upload.merchant_ids(index), version, upload.product_ids(index)});
+  }
+  if (images.empty()) return;
+  Generation& generation = select_generation(time_ms);
+  generation.max_version = std::max(generation.max_version, max_version);
+  insert_entries(std::move(images), generation.images);
+  insert_entries(std::move(merchants), generation.merchants);
+  evict_generations();
+}
+
+void ReplacementIndex::add_unindexed_version(std::uint64_t version, TimeMs time_ms) {
+  Generation& generation = select_generation(time_ms);
+  generation.max_unindexed_version = std::max(generation.max_unindexed_version, version);
+}
+
+void ReplacementIndex::expire_generations(TimeMs min_time_ms) {
+  while (!generations_.empty() && generations_.front().last_time_ms < min_time_ms)
+    generations_.pop_front();
+}
+
+ReplacementIndex::Generation& ReplacementIndex::select_generation(TimeMs time_ms) {
+  if (generations_.empty() ||
+      generations_.back().get_entry_count() >= max_entry_count_ / kFullGenerationCount ||
+      time_ms - generations_.back().first_time_ms >= kMaxGenerationDurationMs) {
+    generations_.push_back({.first_time_ms = time_ms});
+  }
+  generations_.back().last_time_ms = time_ms;
+  return generations_.back();
+}
+
+void ReplacementIndex::evict_generations() {
+  std::size_t entry_count = 0;
+  for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
+    entry_count += generation->get_entry_count();
+    if (entry_count <= max_entry_count_) continue;
+    *generation = {.first_time_ms = generation->first_time_ms,
+                   .last_time_ms = generation->last_time_ms,
+                   .max_unindexed_version =
+                       std::max(generation->max_version, generation->max_unindexed_version)};
+  }
+}
+
+std::optional<std::uint64_t> ReplacementIndex::find_image_version(ImageId image_id) const {
+  for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
+    if (const auto entry = generation->images.find_item({image_id})) return entry->version;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::vector<ProductId>> ReplacementIndex::list_newer_products(
+    MerchantId merchant_id, std::uint64_t version, std::size_t max_count) const {
+  absl::btree_set<ProductId> product_ids;
+  for (const Generation& generation : generations_) {
+    if (generation.max_version <= version) continue;
+    const auto& entries = generation.merchants;
+    const std::size_t end = merchant_id == UINT64_MAX
+                                ? entries.get_size()
+                                : entries.count_items_below({merchant_id + 1});
+    for (std::size_t index = entries.count_items_below({merchant_id, version + 1}); index < end;
+         index += kEntriesPerBlock) {
+      for (const MerchantEntry& entry :
+           entries.list_items(index, std::min(kEntriesPerBlock, end - index))) {
+        product_ids.insert(entry.product_id);
+      }
+      if (product_ids.size() > max_count) return std::nullopt;
+    }
+  }
+  return std::vector(product_ids.begin(), product_ids.end());
+}
+
+std::uint64_t ReplacementIndex::get_max_unindexed_version() const {
+  std::uint64_t version = 0;
+  for (const Generation& generation : generations_)
+    version = std::max(version, generation.max_unindexed_version);
+  return version;
+}
+
+Status ReplacementIndex::write_blocks(
+    const std::function<Status(pb::ReplacementBlock)>& sink) const {
+  for (const Generation& generation : generations_) {
+    const std::size_t end =
+        std::max({generation.images.get_size(), generation.merchants.get_size(), std::size_t{1}});
+    for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
+      pb::ReplacementBlock block;
+      block.set_starts_generation(index == 0);
+      block.set_first_time_ms(generation.first_time_ms);
+      block.set_last_time_ms(generation.last_time_ms);
+      block.set_max_version(generation.max_version);
+      block.set_max_unindexed_version(generation.max_unindexed_version);
+      for (const ImageEntry& entry : generation.images.list_items(index, kEntriesPerBlock)) {
+        for (const std::uint64_t value : {entry.image_id, entry.version})
+          block.add_image_values(value);
+      }
+      for (const MerchantEntry& entry : generation.merchants.list_items(index, kEntriesPerBlock)) {
+        for (const std::uint64_t value : {entry.merchant_id, entry.version, entry.product_id})
+          block.add_merchant_values(value);
+      }
+      RETURN_IF_ERROR(sink(std::move(block)));
+    }
+  }
+  return {};
+}
+
+void ReplacementIndex::restore_block(const pb::ReplacementBlock& block) {
+  if (block.starts_generation() || generations_.empty()) {
+    generations_.push_back({block.first_time_ms(), block.last_time_ms(), block.max_version(),
+                            block.max_unindexed_version()});
+  }
+  std::vector<ImageEntry> images;
+  for (int index = 0; index + 2 <= block.image_values_size(); index += 2)
+    images.push_back({block.image_values(index), block.image_values(index + 1)});
+  std::vector<MerchantEntry> merchants;
+  const auto& values = block.merchant_values();
+  for (int index = 0; index + 3 <= values.size(); index += 3)
+    merchants.push_back({values[index], values[index + 1], values[index + 2]});
+  insert_entries(std::move(images), generations_.back().images);
+  insert_entries(std::move(merchants), generations_.back().merchants);
+}
+
+}  // namespace kestrel::log
