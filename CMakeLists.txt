@@ -8,6 +8,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-math-errno)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
+if(CMAKE_UNITY_BUILD)
+  # GCC takes every file but the generated one for a header, where unnamed namespaces are suspect.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)

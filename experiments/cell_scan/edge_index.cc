@@ -10,7 +10,7 @@ constexpr std::size_t kBuildChunkSize = 1024;
 constexpr std::size_t kFirstBatchSize = 4;
 constexpr std::size_t kMaxBatchSize = 4096;
 constexpr std::size_t kScoredTargetsPerNode = 6;
-constexpr std::size_t kOpenedNodesPerRound = 14;
+constexpr std::size_t kEdgeNodesPerRound = 14;
 
 // Prefers the candidates that are nearer to `owner` than to every edge chosen before them, which
 // point in different directions. The nearest of the others, and then loops, fill the remainder.
@@ -78,7 +78,7 @@ void EdgeSearch::run_search(const Vector& query, Candidates& entry_nodes,
     for (std::size_t rank = 0; rank < batch.count; ++rank) {
       frontier_.add_candidate(batch.distances[rank], batch.indexes[rank]);
     }
-    search.open_nodes(factors.radius_weight, kOpenedNodesPerRound);
+    search.open_nodes(factors.radius_weight, kEdgeNodesPerRound);
     const float node_bound = factors.node * search.get_bound();
     frontier_.take_nearest(batch_size, factors.expansion * search.get_bound(), batch);
     scanner_.scan_lists(batch, node_bound, targets_);

@@ -8,8 +8,8 @@
 namespace kestrel::simulation {
 namespace {
 
-constexpr TimeMs kFaultDurationMs = 20'000;
-constexpr TimeMs kRecoveryTimeoutMs = 20'000;
+constexpr TimeMs kLogFaultDurationMs = 20'000;
+constexpr TimeMs kLogRecoveryTimeoutMs = 20'000;
 constexpr TimeMs kCommitTimeoutMs = 2000;
 
 LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, bool is_resized) {
@@ -18,7 +18,7 @@ LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, bool is_res
   consensus.max_message_bytes = scheduler.draw_option({1, 500, 20'000});
   consensus.max_in_flight_bytes = scheduler.draw_option({1000, 20'000});
   // Safety must not depend on timeouts. This one lets a deposed leader go on for the whole run.
-  if (scheduler.draw_percent(30)) consensus.quorum_timeout_ms = kFaultDurationMs;
+  if (scheduler.draw_percent(30)) consensus.quorum_timeout_ms = kLogFaultDurationMs;
   options.has_outdated_files = is_resized && scheduler.draw_percent(70);
   if (has_long_silence || is_resized) consensus.voter_timeout_ms = raft::Options().voter_timeout_ms;
   return options;
@@ -45,7 +45,7 @@ class LogSimulation {
                            [this] { send_requests(); });
     scheduler_.repeat_task(200, [this] { read_random_records(); });
     if (has_long_silence_) silence_voter();
-    run_while_initializing(kFaultDurationMs);
+    run_while_initializing(kLogFaultDurationMs);
 
     faults_.stop_faults();
     wait_for_recovery(-1);
@@ -120,7 +120,7 @@ class LogSimulation {
     faults_.suspend_faults(timeout_ms + 2 * kMarginMs);
     run_while_initializing(kMarginMs);
     log_.network.silent_index = scheduler_.draw_between(0, log_.get_initial_member_count() - 1);
-    run_while_initializing(timeout_ms + kMarginMs + kFaultDurationMs / 2);
+    run_while_initializing(timeout_ms + kMarginMs + kLogFaultDurationMs / 2);
     log_.network.silent_index = -1;
   }
 
@@ -200,13 +200,13 @@ class LogSimulation {
 
   void wait_for_recovery(int dead_index) {
     const std::uint64_t earlier_command_count = command_count_;
-    const TimeMs deadline_ms = scheduler_.get_time_ms() + kRecoveryTimeoutMs;
+    const TimeMs deadline_ms = scheduler_.get_time_ms() + kLogRecoveryTimeoutMs;
     for (is_sending_ = true;
          is_sending_ || !has_converged(dead_index) || !read_all_records(dead_index);
          run_while_initializing(1)) {
       if (scheduler_.get_time_ms() > deadline_ms) {
-        throw Violation(fmt::format("the log did not recover within {} ms:{}", kRecoveryTimeoutMs,
-                                    log_.describe_replicas()));
+        throw Violation(fmt::format("the log did not recover within {} ms:{}",
+                                    kLogRecoveryTimeoutMs, log_.describe_replicas()));
       }
       is_sending_ = last_acknowledged_command_ <= earlier_command_count;
     }

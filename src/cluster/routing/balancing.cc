@@ -11,7 +11,7 @@
 namespace kestrel::routing {
 namespace {
 
-using Points = std::span<const FixedPointVector>;
+using PointSpan = std::span<const FixedPointVector>;
 using Centroids = std::vector<FixedPointVector>;
 using Direction = std::array<float, kDimension>;
 
@@ -26,7 +26,7 @@ constexpr double kBoundaryShare = 0.25;
 constexpr float kInitialStep = 0.1F;
 constexpr float kStepGrowth = 1.3F;
 constexpr float kMomentum = 0.7F;
-constexpr std::size_t kChunkSize = 8192;
+constexpr std::size_t kBalancingChunkSize = 8192;
 
 using Candidates = std::array<std::uint32_t, kCandidateCount>;
 
@@ -47,46 +47,48 @@ struct Assignment {
   bool has_empty_cell() const { return std::ranges::min(errors) <= -1; }
 };
 
-std::vector<Candidates> find_candidates(Points points, const Centroids& centroids,
+std::vector<Candidates> find_candidates(PointSpan points, const Centroids& centroids,
                                         std::size_t thread_count) {
   std::vector<Candidates> candidates(points.size());
   const std::size_t count = std::min(kCandidateCount, centroids.size());
-  run_in_parallel(thread_count, points.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    std::vector<std::pair<std::int32_t, std::uint32_t>> distances(centroids.size());
-    for (std::size_t index = begin; index < end; ++index) {
-      for (std::uint32_t cell = 0; cell < centroids.size(); ++cell) {
-        distances[cell] = {compute_squared_distance(points[index], centroids[cell]), cell};
-      }
-      std::ranges::partial_sort(distances, distances.begin() + count);
-      for (std::size_t rank = 0; rank < count; ++rank)
-        candidates[index][rank] = distances[rank].second;
-    }
-  });
+  run_in_parallel(
+      thread_count, points.size(), kBalancingChunkSize, [&](auto begin, auto end, auto) {
+        std::vector<std::pair<std::int32_t, std::uint32_t>> distances(centroids.size());
+        for (std::size_t index = begin; index < end; ++index) {
+          for (std::uint32_t cell = 0; cell < centroids.size(); ++cell) {
+            distances[cell] = {compute_squared_distance(points[index], centroids[cell]), cell};
+          }
+          std::ranges::partial_sort(distances, distances.begin() + count);
+          for (std::size_t rank = 0; rank < count; ++rank)
+            candidates[index][rank] = distances[rank].second;
+        }
+      });
   return candidates;
 }
 
-Assignment assign_points(Points points, const Centroids& centroids,
+Assignment assign_points(PointSpan points, const Centroids& centroids,
                          std::span<const Candidates> candidates, std::size_t thread_count) {
   Assignment assignment{std::vector<Choice>(points.size()), std::vector<double>(centroids.size())};
   const std::size_t count = std::min(kCandidateCount, centroids.size());
-  run_in_parallel(thread_count, points.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t index = begin; index < end; ++index) {
-      std::pair<std::int32_t, std::uint32_t> nearest(INT32_MAX, 0);
-      auto second = nearest;
-      for (const std::uint32_t cell : std::span(candidates[index]).first(count)) {
-        const std::pair entry(compute_squared_distance(points[index], centroids[cell]), cell);
-        second = std::min(second, std::max(nearest, entry));
-        nearest = std::min(nearest, entry);
-      }
-      assignment.choices[index] = {nearest.second, second.second, second.first - nearest.first};
-    }
-  });
+  run_in_parallel(
+      thread_count, points.size(), kBalancingChunkSize, [&](auto begin, auto end, auto) {
+        for (std::size_t index = begin; index < end; ++index) {
+          std::pair<std::int32_t, std::uint32_t> nearest(INT32_MAX, 0);
+          auto second = nearest;
+          for (const std::uint32_t cell : std::span(candidates[index]).first(count)) {
+            const std::pair entry(compute_squared_distance(points[index], centroids[cell]), cell);
+            second = std::min(second, std::max(nearest, entry));
+            nearest = std::min(nearest, entry);
+          }
+          assignment.choices[index] = {nearest.second, second.second, second.first - nearest.first};
+        }
+      });
   for (const Choice& choice : assignment.choices) ++assignment.errors[choice.nearest];
   for (double& error : assignment.errors) error = error * centroids.size() / points.size() - 1;
   return assignment;
 }
 
-std::vector<Direction> compute_descent(Points points, const Centroids& centroids,
+std::vector<Direction> compute_descent(PointSpan points, const Centroids& centroids,
                                        const Assignment& assignment) {
   std::vector<std::int32_t> gaps(points.size());
   std::ranges::transform(assignment.choices, gaps.begin(), &Choice::gap);
@@ -129,7 +131,7 @@ Centroids move_centroids(Centroids centroids, std::span<const Direction> directi
   return centroids;
 }
 
-Centroids descend(Points points, Centroids centroids, std::span<const Candidates> candidates,
+Centroids descend(PointSpan points, Centroids centroids, std::span<const Candidates> candidates,
                   Assignment assignment, std::size_t thread_count) {
   std::vector<Direction> velocities(centroids.size());
   float step = kInitialStep;
@@ -157,7 +159,7 @@ Centroids descend(Points points, Centroids centroids, std::span<const Candidates
 
 }  // namespace
 
-Centroids balance_centroids(Points points, Centroids centroids, std::size_t thread_count) {
+Centroids balance_centroids(PointSpan points, Centroids centroids, std::size_t thread_count) {
   Centroids best = centroids;
   double best_error = HUGE_VAL;
   for (int round = 0; round <= kMaxRoundCount; ++round) {

@@ -8,7 +8,7 @@
 namespace kestrel::graph {
 namespace {
 
-constexpr std::size_t kChunkSize = 4096;
+constexpr std::size_t kGroupingChunkSize = 4096;
 
 // A slot holds 1 + the lowest index of the rows with one code, or 0 if it is empty.
 using Slots = simd::HugeArray<std::atomic<std::uint32_t>>;
@@ -33,20 +33,25 @@ DuplicateGroups group_duplicates(std::span<simd::Int8Vector> vectors, std::size_
   Slots slots(2 * vectors.size());
   // Holds each row's slot index until the groups are numbered.
   simd::HugeArray<std::uint32_t> indexes(vectors.size());
-  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t row = begin; row < end; ++row) {
-      indexes[row] = compute_checksum(view_array_bytes(vectors[row])) % slots.size();
-    }
-  });
-  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t row = begin; row < end; ++row) __builtin_prefetch(&slots[indexes[row]]);
-    for (std::size_t row = begin; row < end; ++row) {
-      indexes[row] = insert_row(vectors, row, indexes[row], slots);
-    }
-  });
-  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t row = begin; row < end; ++row) indexes[row] = slots[indexes[row]] - 1;
-  });
+  run_in_parallel(
+      thread_count, vectors.size(), kGroupingChunkSize, [&](auto begin, auto end, auto) {
+        for (std::size_t row = begin; row < end; ++row) {
+          indexes[row] = compute_checksum(view_array_bytes(vectors[row])) % slots.size();
+        }
+      });
+  run_in_parallel(thread_count, vectors.size(), kGroupingChunkSize,
+                  [&](auto begin, auto end, auto) {
+                    for (std::size_t row = begin; row < end; ++row)
+                      __builtin_prefetch(&slots[indexes[row]]);
+                    for (std::size_t row = begin; row < end; ++row) {
+                      indexes[row] = insert_row(vectors, row, indexes[row], slots);
+                    }
+                  });
+  run_in_parallel(thread_count, vectors.size(), kGroupingChunkSize,
+                  [&](auto begin, auto end, auto) {
+                    for (std::size_t row = begin; row < end; ++row)
+                      indexes[row] = slots[indexes[row]] - 1;
+                  });
 
   std::vector<std::uint32_t> first_rows;
   first_rows.reserve(vectors.size());

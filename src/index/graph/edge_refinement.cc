@@ -8,11 +8,11 @@
 namespace kestrel::graph {
 namespace {
 
-constexpr std::size_t kBeamWidth = 64;
-constexpr std::size_t kMaxHopCount = 2 * kBeamWidth;
+constexpr std::size_t kRefinementBeamWidth = 64;
+constexpr std::size_t kMaxRefinementHopCount = 2 * kRefinementBeamWidth;
 // A reverse edge competes with the forward edges of this multiple of its rank.
 constexpr float kReverseRankFactor = 1.5F;
-constexpr std::size_t kChunkSize = 256;
+constexpr std::size_t kRefinementChunkSize = 256;
 constexpr std::size_t kPrefetchDistance = 8;
 
 // The targets of each node's edges, by rank and then by node. An unused rank has the node itself.
@@ -23,18 +23,21 @@ RankedEdges rank_edges(const SearchGraph& graph, std::size_t thread_count,
   const Layer& layer = graph.layers[0];
   RankedEdges ranked;
   for (auto& targets : ranked) targets = scratch.make_array<std::uint32_t>(layer.nodes.size());
-  run_in_parallel(thread_count, layer.nodes.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    const Lease<GraphWalk> walk;
-    for (std::uint32_t index = begin; index < end; ++index) {
-      walk->start_search(graph, 0, simd::widen_to_query(layer.vectors[index]), kBeamWidth, {});
-      walk->run_steps(walk->get_hop_count() + kMaxHopCount);
-      std::vector<std::uint32_t> candidates = layer.get_edges(index);
-      for (const ReachedNode& node : walk->get_expanded_nodes()) candidates.push_back(node.index);
-      std::vector<std::uint32_t> targets = prune_edges(layer, index, candidates, kMaxDegree);
-      targets.resize(kMaxDegree, index);
-      for (std::size_t rank = 0; rank < kMaxDegree; ++rank) ranked[rank][index] = targets[rank];
-    }
-  });
+  run_in_parallel(
+      thread_count, layer.nodes.size(), kRefinementChunkSize, [&](auto begin, auto end, auto) {
+        const Lease<GraphWalk> walk;
+        for (std::uint32_t index = begin; index < end; ++index) {
+          walk->start_search(graph, 0, simd::widen_to_query(layer.vectors[index]),
+                             kRefinementBeamWidth, {});
+          walk->run_steps(walk->get_hop_count() + kMaxRefinementHopCount);
+          std::vector<std::uint32_t> candidates = layer.get_edges(index);
+          for (const ReachedNode& node : walk->get_expanded_nodes())
+            candidates.push_back(node.index);
+          std::vector<std::uint32_t> targets = prune_edges(layer, index, candidates, kMaxDegree);
+          targets.resize(kMaxDegree, index);
+          for (std::size_t rank = 0; rank < kMaxDegree; ++rank) ranked[rank][index] = targets[rank];
+        }
+      });
   return ranked;
 }
 

@@ -9,11 +9,11 @@ namespace kestrel::graph {
 namespace {
 
 // See pruning.cc.
-constexpr float kAlpha = 1.2F;
+constexpr float kRepairAlpha = 1.2F;
 // A node is linked again by a search if the repair leaves it fewer edges than these, and than it
 // had.
 constexpr std::size_t kMinOutDegree = kMaxDegree / 2;
-constexpr int kMinInDegree = 3;
+constexpr int kMinRepairedInDegree = 3;
 // Each incoming edge of a replacement adds this share to its distance, so that hubs do not grow.
 constexpr float kPenaltyPerInDegree = 0.01F;
 constexpr std::size_t kNodesPerSweepTask = 4096;
@@ -55,7 +55,7 @@ void add_replacements(const Layer& layer, std::span<const ScoredNode> candidates
     simd::gather_cosines(simd::widen_to_query(layer.vectors[candidate.index]), layer.vectors.data(),
                          edges, cosines.data());
     if (std::ranges::none_of(std::span(cosines).first(edges.size()), [&](float cosine) {
-          return kAlpha * (1 - cosine) < candidate.distance;
+          return kRepairAlpha * (1 - cosine) < candidate.distance;
         })) {
       edges.push_back(candidate.index);
     }
@@ -171,7 +171,7 @@ std::vector<std::uint32_t> NodeRemoval::repair_layer(std::size_t layer_index,
   // The removed nodes keep their own edges, for the walks that are passing through them.
   for (const std::uint32_t index : removed.indexes) {
     for (const std::uint32_t target : layer.get_edges(index)) {
-      if (!removed.contains(target) && --layer.nodes[target].in_degree < kMinInDegree)
+      if (!removed.contains(target) && --layer.nodes[target].in_degree < kMinRepairedInDegree)
         result.push_back(target);
     }
   }

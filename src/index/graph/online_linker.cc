@@ -14,7 +14,7 @@ constexpr std::size_t kBeamWidth = 56;
 // The margin takes the search to the node's own cluster, and the hop count bounds its cost.
 constexpr WalkLimits kLimits = {.margin = 0.15F};
 constexpr std::size_t kMaxHopCount = 128;
-constexpr std::size_t kMaxUpperHopCount = 32;
+constexpr std::size_t kMaxUpperLinkHopCount = 32;
 // A new node keeps free slots for reverse edges.
 constexpr std::size_t kPrunedDegree = kMaxDegree - 3;
 // An edge is dropped last if its target would have fewer incoming edges than this.
@@ -133,7 +133,7 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
   walk->start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
                      kLimits);
   // In a large cluster next to the node's own, the bottom layer would not converge in time.
-  walk->expand_upper_layers(kMaxUpperHopCount);
+  walk->expand_upper_layers(kMaxUpperLinkHopCount);
   walk->run_steps(walk->get_hop_count() + kMaxHopCount);
   walk->scan_added_nodes(first_concurrent_sequence, sequence);
   walk->run_steps(walk->get_hop_count() + kBeamWidth);

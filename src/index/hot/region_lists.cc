@@ -11,7 +11,7 @@
 namespace kestrel::hot {
 namespace {
 
-constexpr std::size_t kSampleCount = 32 * simd::kMaxColumnCount;
+constexpr std::size_t kRegionSampleCount = 32 * simd::kMaxColumnCount;
 constexpr std::size_t kIterationCount = 4;
 // New lists are due when the appended rows exceed this count and this fraction of the index.
 constexpr std::uint32_t kMinAppendedRowCount = 16'384;
@@ -25,7 +25,7 @@ constexpr double kMaxBytesPerRow = 0.7;
 
 std::vector<simd::Int8Vector> train_centroids(const IndexData& data, RowRange rows) {
   std::vector<simd::Int8Vector> samples;
-  for (std::size_t index = 0; index < kSampleCount; ++index) {
+  for (std::size_t index = 0; index < kRegionSampleCount; ++index) {
     const std::uint32_t row_index = rows.begin + mix_bits(index) % rows.size();
     if (!data.is_removed(row_index))
       samples.push_back(

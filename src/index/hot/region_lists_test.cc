@@ -8,14 +8,14 @@
 namespace kestrel::hot {
 namespace {
 
-constexpr std::size_t kRowCount = 200'000;
+constexpr std::size_t kRegionRowCount = 200'000;
 constexpr MerchantId kLargeMerchantId = 1'000'000;
 constexpr std::size_t kProductsPerLargeProduct = 20;
 
 class RegionListsTest : public HotIndexFixture {
  protected:
   void SetUp() override {
-    generate_rows(kRowCount);
+    generate_rows(kRegionRowCount);
     for (ImageRow& row : data_.rows) {
       if (row.product_id % kProductsPerLargeProduct == 0) row.merchant_id = kLargeMerchantId;
       row.category_id = row.product_id / kProductsPerLargeProduct % 8;
@@ -71,22 +71,22 @@ class RegionListsTest : public HotIndexFixture {
 };
 
 TEST_F(RegionListsTest, SearchesListedAndAppendedRowsUnderEveryFilter) {
-  create_index(kRowCount * 19 / 20);
+  create_index(kRegionRowCount * 19 / 20);
   const std::uint32_t loaded_row_count = get_listed_row_count();
   auto loaded_index = std::exchange(index_, stream_snapshot());
   ASSERT_EQ(get_listed_row_count(), loaded_row_count);
   index_ = std::move(loaded_index);
   restrict_visibility();
   const auto accept_row = [](const ImageRow&) { return true; };
-  ASSERT_GT(get_listed_row_count(), kRowCount / 25);
-  ASSERT_EQ(index_->get_data().regions.get_lists()->end_row, kRowCount * 19 / 20 - 1);
+  ASSERT_GT(get_listed_row_count(), kRegionRowCount / 25);
+  ASSERT_EQ(index_->get_data().regions.get_lists()->end_row, kRegionRowCount * 19 / 20 - 1);
   EXPECT_LT(expect_recall(accept_row), get_listed_row_count());
   index::SearchStatistics statistics;
   search_vector(data_.queries[0], &statistics);
   EXPECT_EQ(statistics.round_count, 0) << "the planner chose the graph";
   std::size_t match_count = 0;
   std::size_t match_distance_count = 0;
-  for (std::size_t index = 0; index < kRowCount; index += 97) {
+  for (std::size_t index = 0; index < kRegionRowCount; index += 97) {
     const ImageRow& row = data_.rows[index];
     if (row.merchant_id != kLargeMerchantId) continue;
     EXPECT_GT(search_vector(decode_half_vector(row.vector), &statistics).at(0).score, 0.9999F);
@@ -104,15 +104,16 @@ TEST_F(RegionListsTest, SearchesListedAndAppendedRowsUnderEveryFilter) {
   expect_recall([](const ImageRow& row) { return row.category_id == 5; });
   query_.category_ids = {};
 
-  query_.view = {.after_position = kRowCount / 4 + 1, .read_position = kRowCount * 3 / 4 + 1};
+  query_.view = {.after_position = kRegionRowCount / 4 + 1,
+                 .read_position = kRegionRowCount * 3 / 4 + 1};
   expect_recall([&](const ImageRow& row) {
     return row.position > query_.view.after_position && row.position <= query_.view.read_position;
   });
 }
 
 TEST_F(RegionListsTest, SkipsEvictedRowsAndListsAppendedOnes) {
-  constexpr std::size_t kBuiltCount = kRowCount * 3 / 4;
-  constexpr std::size_t kEvictedCount = kRowCount / 10;
+  constexpr std::size_t kBuiltCount = kRegionRowCount * 3 / 4;
+  constexpr std::size_t kEvictedCount = kRegionRowCount / 10;
   const auto rows =
       std::exchange(data_.rows, {data_.rows.begin(), data_.rows.begin() + kBuiltCount});
   create_index(kBuiltCount);
@@ -123,8 +124,8 @@ TEST_F(RegionListsTest, SkipsEvictedRowsAndListsAppendedOnes) {
   std::vector<ImageId> deleted_ids;
   for (std::size_t index = 0; index < kBuiltCount; index += 7)
     deleted_ids.push_back(rows[index].image_id);
-  ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, deleted_ids, kRowCount + 1));
-  index_->expire_history(2 * kRowCount);
+  ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, deleted_ids, kRegionRowCount + 1));
+  index_->expire_history(2 * kRegionRowCount);
   query_.view.after_position = kEvictedCount;
   ASSERT_TRUE(index_->evict_rows(kEvictedCount, kThreadCount, {}));
   const auto is_present = [](const ImageRow& row) {

@@ -8,7 +8,7 @@
 namespace kestrel::hot {
 namespace {
 
-constexpr std::size_t kRowCount = 60'000;
+constexpr std::size_t kScannedRowCount = 60'000;
 constexpr MerchantId kMerchantId = 1'000'000;
 // The merchant owns the first rows: the old ones, which each test makes ineligible, and the new.
 constexpr std::size_t kOldRowCount = 5000;
@@ -32,7 +32,7 @@ class RegionScanTest : public HotIndexFixture {
  protected:
   // The scans need no graph, so the rows stay unlinked.
   void SetUp() override {
-    generate_rows(kRowCount);
+    generate_rows(kScannedRowCount);
     for (ImageRow& row : data_.rows) {
       row.product_id = row.image_id;
       if (row.image_id < kOldRowCount + kNewRowCount) row.merchant_id = kMerchantId;
@@ -65,14 +65,14 @@ TEST_F(RegionScanTest, RowsOutsideTheTimeRangeOrTheViewDoNotEndTheScan) {
 TEST_F(RegionScanTest, DeletedRowsDoNotEndTheScan) {
   std::vector<ImageId> image_ids(kOldRowCount);
   std::iota(image_ids.begin(), image_ids.end(), 0);
-  ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, image_ids, kRowCount + 1));
+  ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, image_ids, kScannedRowCount + 1));
   expect_exact_results();
 }
 
 using MerchantSearchTest = HotIndexFixture;
 
 TEST_F(MerchantSearchTest, RegionScanFindsTheGarmentOnAnotherBackground) {
-  data_ = dataset::make_background_dataset(kRowCount, 400, 0.6);
+  data_ = dataset::make_background_dataset(kScannedRowCount, 400, 0.6);
   for (ImageRow& row : std::span(data_.rows).first(13'000)) row.merchant_id = kMerchantId;
   ASSERT_OK(index_->append_rows(data_.rows));
   index_->link_pending_rows(0);

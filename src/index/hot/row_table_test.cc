@@ -9,7 +9,7 @@
 namespace kestrel::hot {
 namespace {
 
-constexpr std::uint32_t kRowCount = 70'000;
+constexpr std::uint32_t kTableRowCount = 70'000;
 
 // The width of the IDs changes from block to block, and takes every value from 1 to 64.
 StoredRow make_row(std::uint32_t row_index) {
@@ -19,7 +19,7 @@ StoredRow make_row(std::uint32_t row_index) {
 }
 
 TEST(RowTableTest, ReaderGetsEveryRowWhileBlocksArePacked) {
-  RowTable table(kRowCount);
+  RowTable table(kTableRowCount);
   table.add_row(make_row(0));
   const std::jthread reader([&](const std::stop_token& stop) {
     for (std::uint32_t step = 0; !stop.stop_requested(); ++step) {
@@ -29,15 +29,15 @@ TEST(RowTableTest, ReaderGetsEveryRowWhileBlocksArePacked) {
       ASSERT_EQ(table.read_field(row_index, kProductId), make_row(row_index)[kProductId]);
     }
   });
-  for (std::uint32_t index = 1; index < kRowCount; ++index) table.add_row(make_row(index));
-  for (std::uint32_t index = 0; index < kRowCount; ++index) {
+  for (std::uint32_t index = 1; index < kTableRowCount; ++index) table.add_row(make_row(index));
+  for (std::uint32_t index = 0; index < kTableRowCount; ++index) {
     ASSERT_EQ(table.read_row(index), make_row(index));
   }
 }
 
 TEST(RowTableTest, NarrowsRangeToBlocksWithMatchingTimes) {
-  RowTable table(kRowCount);
-  for (std::uint32_t index = 0; index < kRowCount; ++index) table.add_row(make_row(index));
+  RowTable table(kTableRowCount);
+  for (std::uint32_t index = 0; index < kTableRowCount; ++index) table.add_row(make_row(index));
   RowRange range{1024, 69'000};
   EXPECT_EQ(table.narrow_range({35'000, 35'001}, range), 512);
   EXPECT_EQ(range.begin, 40'000 / 512 * 512);

@@ -12,7 +12,7 @@ constexpr std::size_t kV1LayerCount = 5;
 constexpr std::uint32_t kV1LayerRatio = 32;
 // A vector ID is the index of a single node, or this plus the index of a member.
 constexpr std::uint32_t kFirstMemberId = kV1MaxRowCount;
-constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kConversionPrefetchDistance = 8;
 // High enough for all but the hardest data, until the partition is rebuilt.
 constexpr TwoPointCalibration kV1Calibration = {.margin = 0.18F,
                                                 .far_margin = 0.28F,
@@ -123,7 +123,7 @@ std::vector<VectorId> convert_nodes(const V1Arrays& arrays, IndexData& data) {
     for (std::size_t member = member_ids.size(); member < arrays.first_members[index + 1];
          ++member) {
       const std::size_t upcoming =
-          std::min(member + kPrefetchDistance, arrays.member_rows.size() - 1);
+          std::min(member + kConversionPrefetchDistance, arrays.member_rows.size() - 1);
       __builtin_prefetch(&arrays.rows[arrays.member_rows[upcoming]].refinement);
       member_ids.push_back({index, static_cast<std::uint32_t>(members.size())});
       members.push_back(simd::combine_codes(arrays.member_vectors[member],
@@ -167,8 +167,8 @@ void convert_rows(const V1Arrays& arrays, std::span<const VectorId> member_ids, 
   const std::size_t row_count = arrays.rows.size();
   data.reserve_rows(row_count);
   for (std::size_t index = 0; index < row_count; ++index) {
-    const std::size_t upcoming = std::min(index + kPrefetchDistance, row_count - 1);
-    __builtin_prefetch(&get_code(std::min(upcoming + kPrefetchDistance, row_count - 1)));
+    const std::size_t upcoming = std::min(index + kConversionPrefetchDistance, row_count - 1);
+    __builtin_prefetch(&get_code(std::min(upcoming + kConversionPrefetchDistance, row_count - 1)));
     data.prefetch_buckets(make_row(upcoming), hash_vector(get_code(upcoming)));
     data.add_row(make_row(index), get_id(index),
                  simd::combine_codes(get_code(index), arrays.rows[index].refinement));

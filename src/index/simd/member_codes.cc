@@ -10,7 +10,7 @@
 namespace kestrel::simd {
 namespace {
 
-constexpr std::size_t kHalfDimension = kDimension / 2;
+constexpr std::size_t kNibblePairCount = kDimension / 2;
 
 // Eight consecutive axes.
 using Lanes [[gnu::vector_size(16)]] = std::uint16_t;
@@ -115,9 +115,9 @@ MemberCode encode_member(const Int8Vector& base, const FineVector& vector) {
   MemberCode code{.scale = select_scale(base, vector)};
   const FineVector differences = subtract_prediction(base, code.scale.gain, vector);
   const int shift = code.scale.shift;
-  for (std::size_t axis = 0; axis < kHalfDimension; ++axis) {
+  for (std::size_t axis = 0; axis < kNibblePairCount; ++axis) {
     code.head[axis] = ((differences[axis] >> shift) + 8) |
-                      ((differences[axis + kHalfDimension] >> shift) + 8) << 4;
+                      ((differences[axis + kNibblePairCount] >> shift) + 8) << 4;
   }
   const auto parts = std::bit_cast<LaneArray>(differences);
   for (int bit = 0; bit < shift; ++bit) {

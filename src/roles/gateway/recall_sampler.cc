@@ -12,9 +12,9 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kLimit = 10;
 // Nodes keep a read position for 10 s, which leaves time to ask a second replica.
-constexpr auto kReadTimeout = 3s;
-constexpr auto kResponseDelay = 200ms;
-constexpr auto kFailureLifetime = 30s;
+constexpr auto kSampleReadTimeout = 3s;
+constexpr auto kSampleResponseDelay = 200ms;
+constexpr auto kSampleFailureLifetime = 30s;
 // What a node spends on a request outside the search: TLS, thread switches and cache misses.
 constexpr auto kRequestCpuTime = 400us;
 // A work unit is a nanosecond only with warm caches.
@@ -165,7 +165,7 @@ recall::Measurement RecallSampler::measure_search(const query::ReadSpec& spec) {
 query::ReadSpec RecallSampler::make_spec(const pb::SearchOperation& search) const {
   query::ReadSpec spec{
       .tiers = tier_ == kHot ? query::TierSelection::kHotOnly : query::TierSelection::kAll,
-      .timeout = kReadTimeout,
+      .timeout = kSampleReadTimeout,
       .has_parallel_partitions = context_.node.settings.search_parallel_partitions,
       .measured_tier = tier_};
   spec.request.set_client_id(kRecallClientId);
@@ -198,7 +198,7 @@ Result<RecallSampler::Answer> RecallSampler::run_search(query::ReadSpec spec) {
 recall::ReferenceScan RecallSampler::run_scan(const Answer& answer) {
   if (Clock::now() >= failures_expire_at_) {
     failed_nodes_.clear();
-    failures_expire_at_ = make_deadline(kFailureLifetime);
+    failures_expire_at_ = make_deadline(kSampleFailureLifetime);
   }
   recall::ReferenceScan scan(*answer.topology, answer.spec, answer.result, failed_nodes_,
                              random_());
@@ -234,12 +234,13 @@ void RecallSampler::send_read(const query::Topology::Node& node, pb::ReadRequest
                               rpc::Callback<pb::ReadResponse> done) {
   cpu_time_ += kRequestCpuTime;
   request.set_client_id(kRecallClientId);
-  request.set_timeout_us(kReadTimeout / 1us);
+  request.set_timeout_us(kSampleReadTimeout / 1us);
   rpc::Channel& channel = channels_
                               .try_emplace({node.name, node.address}, loop_, context_.credentials,
                                            node.address, node.name)
                               .first->second;
-  channel.call(kReadMethod, request, make_deadline(kReadTimeout + kResponseDelay), std::move(done));
+  channel.call(kReadMethod, request, make_deadline(kSampleReadTimeout + kSampleResponseDelay),
+               std::move(done));
 }
 
 }  // namespace kestrel::gateway

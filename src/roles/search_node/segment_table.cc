@@ -26,7 +26,7 @@ constexpr PerTier<std::size_t> kApplyThreadsPerCore = {1, 4};
 constexpr std::uint64_t kMaxRowChangeCount = 3'000'000;
 // The history of the rules may take this fraction of the node's memory, besides its newest change.
 constexpr std::uint64_t kRuleHistoryDivisor = 16;
-constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
+constexpr auto kSegmentExpiryInterval = std::chrono::milliseconds(250);
 
 std::size_t get_apply_thread_count(const NodeOptions& options) {
   return options.thread_count * kApplyThreadsPerCore[options.tier];
@@ -97,7 +97,8 @@ void SegmentTable::apply_pending_batch() {
 }
 
 void SegmentTable::expire_history(Clock::time_point now) {
-  if (!position_samples_.empty() && now - position_samples_.back().time < kExpiryInterval) return;
+  if (!position_samples_.empty() && now - position_samples_.back().time < kSegmentExpiryInterval)
+    return;
   const MutexLock lock(writer_mutex_);
   position_samples_.push_back({now, state_.applied_position});
   LogPosition position = 0;

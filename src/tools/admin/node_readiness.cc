@@ -8,7 +8,7 @@
 namespace kestrel::admin {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval(200);
+constexpr std::chrono::milliseconds kReadinessPollInterval(200);
 
 struct Requirements {
   std::span<const std::uint64_t> replaced_incarnations;
@@ -70,11 +70,11 @@ Result<std::vector<pb::NodeStatus>> wait_until_serving(
     }
     return nodes;
   };
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (;; std::this_thread::sleep_for(kReadinessPollInterval)) {
     auto nodes = check_nodes();
     if (!absl::IsUnavailable(nodes.status())) return nodes;
     // Leaves the last check time for its calls, so that the error is about the node.
-    if (make_deadline(2 * kPollInterval) < deadline) continue;
+    if (make_deadline(2 * kReadinessPollInterval) < deadline) continue;
     return make_error(StatusCode::kDeadlineExceeded, "timed out: {}", get_message(nodes.status()));
   }
 }

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLogTimeout = 10s;
-constexpr auto kPollInterval = 200ms;
+constexpr auto kRecallPollInterval = 200ms;
 // For the last heartbeats to arrive.
 constexpr auto kReportDelay = 1s;
 
@@ -67,7 +67,7 @@ Result<PerTier<summary::RecallSummary>> measure_recall(log_client::LogClient& lo
   const Deadline deadline = make_deadline(options.timeout_s * 1s + kReportDelay);
   Reports reports;
   for (bool is_finished = false; !is_finished && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kRecallPollInterval);
     const Result<pb::ClusterStatus> cluster = log.get_cluster_status(deadline);
     is_finished = cluster.ok() && collect_reports(*cluster, request_id, reports);
   }

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kLogTimeout = 15s;
+constexpr auto kPinTimeout = 15s;
 constexpr std::chrono::milliseconds kPinDuration = 30min;
 constexpr auto kRenewalInterval = 5min;
 
@@ -29,13 +29,13 @@ ManifestPin::~ManifestPin() {
     manifest::remove_pin(*update.mutable_manifest(), name_);
     return Status();
   };
-  client_.update_manifest(remove_pin, make_deadline(kLogTimeout)).IgnoreError();
+  client_.update_manifest(remove_pin, make_deadline(kPinTimeout)).IgnoreError();
 }
 
 Result<pb::ManifestResponse> ManifestPin::pin_manifest() {
   while (true) {
     ASSIGN_OR_RETURN(const pb::Manifest pinned, write_pin(/*should_replace=*/true));
-    ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(kPinTimeout)));
     // Neither a restored cluster nor an export needs jobs and pins.
     latest.mutable_manifest()->clear_jobs();
     latest.mutable_manifest()->clear_pins();
@@ -49,7 +49,7 @@ Result<pb::ManifestResponse> ManifestPin::pin_manifest() {
 Status ManifestPin::renew_pin() { return write_pin(/*should_replace=*/false).status(); }
 
 Result<pb::Manifest> ManifestPin::write_pin(bool should_replace) {
-  ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kLogTimeout)));
+  ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kPinTimeout)));
   const auto add_pin = [&](pb::ManifestUpdate& update) {
     pb::Manifest& next = *update.mutable_manifest();
     if (should_replace) {
@@ -60,7 +60,7 @@ Result<pb::Manifest> ManifestPin::write_pin(bool should_replace) {
     manifest::add_pin(next, name_, confirmation.log_time_ms() + kPinDuration.count());
     return Status();
   };
-  return client_.update_manifest(add_pin, make_deadline(kLogTimeout));
+  return client_.update_manifest(add_pin, make_deadline(kPinTimeout));
 }
 
 pb::Pin* find_pin(pb::Manifest& manifest, std::string_view name) {

@@ -12,7 +12,7 @@
 namespace kestrel::catalog_export {
 namespace {
 
-constexpr auto kLogTimeout = std::chrono::seconds(60);
+constexpr auto kStateReadTimeout = std::chrono::seconds(60);
 // Keeps a line below the API's limit on a body, and the import's limit on a line.
 constexpr std::size_t kMaxItemsPerList = 100'000;
 
@@ -57,8 +57,9 @@ Result<DelistedScan> scan_delisted_products(log_client::LogClient& client, LogPo
   std::filesystem::remove(scratch_path);
   ProductId min_id = 0;
   do {
-    ASSIGN_OR_RETURN(const pb::IdList page, client.list_delisted_products(
-                                                min_id, min_position, make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(
+        const pb::IdList page,
+        client.list_delisted_products(min_id, min_position, make_deadline(kStateReadTimeout)));
     const std::span ids(page.ids().data(), page.ids_size());
     if (ids.empty()) break;
     RETURN_IF_ERROR(
@@ -148,7 +149,7 @@ Status write_stored_versions(log_client::LogClient& client, const log_client::Lo
     do {
       ASSIGN_OR_RETURN(
           const pb::VersionList page,
-          client.list_versions(kind, min_id, state.position, make_deadline(kLogTimeout)));
+          client.list_versions(kind, min_id, state.position, make_deadline(kStateReadTimeout)));
       if (page.ids().empty()) break;
       for (int index = 0; index < page.ids_size(); ++index) {
         RETURN_IF_ERROR(write_version(kind, page.ids(index), page.versions(index),
@@ -177,7 +178,7 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
                                                        const Path& rules_path,
                                                        const Path& delisted_path,
                                                        const Path& versions_path) {
-  ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kLogTimeout)));
+  ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kStateReadTimeout)));
   ASSIGN_OR_RETURN(const DelistedScan scan,
                    scan_delisted_products(client, state.position, delisted_path));
   LineWriter versions;

@@ -14,7 +14,7 @@ namespace {
 
 using record::ImportedItem;
 
-constexpr auto kLogTimeout = std::chrono::seconds(60);
+constexpr auto kStateQueryTimeout = std::chrono::seconds(60);
 constexpr std::size_t kMerchantsPerWrite = 1000;
 
 // The merchants that have a mode neither in `rules` nor in `state`.
@@ -250,7 +250,8 @@ class CatalogImport {
   }
 
   Status read_overrides() {
-    ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(const auto confirmation,
+                     client_.confirm_commit(make_deadline(kStateQueryTimeout)));
     const LogPosition after_position = origin_.checked_position();
     origin_.set_checked_position(confirmation.commit_position());
     return client_.read_records(
@@ -343,7 +344,8 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
                             std::span<const MerchantId> merchant_ids) {
   constexpr std::size_t kMaxListedCount = 5;
   if (state.default_mode != pb::MERCHANT_MODE_UNSPECIFIED) return {};
-  ASSIGN_OR_RETURN(const log_client::LogState log, client.get_state(make_deadline(kLogTimeout)));
+  ASSIGN_OR_RETURN(const log_client::LogState log,
+                   client.get_state(make_deadline(kStateQueryTimeout)));
   const std::vector<MerchantId> ids = list_merchants_without_mode(*log.rules, state, merchant_ids);
   if (ids.empty()) return {};
   return make_error(StatusCode::kInvalidArgument,
@@ -357,7 +359,8 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
 
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
                             std::span<const MerchantId> merchant_ids, const ImportRun& run) {
-  ASSIGN_OR_RETURN(log_client::LogState initial, client.get_state(make_deadline(kLogTimeout)));
+  ASSIGN_OR_RETURN(log_client::LogState initial,
+                   client.get_state(make_deadline(kStateQueryTimeout)));
   absl::flat_hash_set<MerchantId> kept_merchant_ids;
   if (state.keeps_existing_rules) {
     ASSIGN_OR_RETURN(kept_merchant_ids, find_merchants_with_mode(client, initial, run));

@@ -12,7 +12,7 @@
 namespace kestrel::bulk_import {
 namespace {
 
-constexpr auto kPollInterval = std::chrono::milliseconds(500);
+constexpr auto kStagePollInterval = std::chrono::milliseconds(500);
 constexpr std::size_t kDownloadCount = 16;
 
 std::string make_result_prefix(const ImportContext& context, const Stage& stage) {
@@ -93,7 +93,7 @@ Result<TaskResults> run_stage(const ImportContext& context, const Stage& stage) 
     ::malloc_trim(0);
     progress.add_progress(1);
   }
-  for (std::size_t awaited_shard = SIZE_MAX;; std::this_thread::sleep_for(kPollInterval)) {
+  for (std::size_t awaited_shard = SIZE_MAX;; std::this_thread::sleep_for(kStagePollInterval)) {
     ASSIGN_OR_RETURN(task_indexes, list_unfinished_tasks(context, stage));
     if (task_indexes.empty()) break;
     RETURN_IF_ERROR(context.check_active());

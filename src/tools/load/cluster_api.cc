@@ -7,8 +7,8 @@
 namespace kestrel::load {
 namespace {
 
-constexpr Clock::duration kAttemptTimeout = std::chrono::seconds(5);
-constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+constexpr Clock::duration kCallAttemptTimeout = std::chrono::seconds(5);
+constexpr auto kCallRetryDelay = std::chrono::milliseconds(100);
 
 LogPosition read_log_position(simdjson::dom::element root) { return read_id(root["log_position"]); }
 
@@ -35,10 +35,10 @@ Result<LogPosition> parse_log_position(const std::string& body) {
 Result<std::string> ClusterApi::send_request(const HttpRequest& request, Clock::duration timeout) {
   const Deadline deadline = make_deadline(timeout);
   while (true) {
-    Result<HttpReply> reply = client_.send_request(request, std::min(timeout, kAttemptTimeout));
+    Result<HttpReply> reply = client_.send_request(request, std::min(timeout, kCallAttemptTimeout));
     const bool is_temporary = !reply.ok() || reply->status_code == 429 || reply->status_code == 503;
     if (is_temporary && Clock::now() < deadline) {
-      std::this_thread::sleep_for(kRetryDelay);
+      std::this_thread::sleep_for(kCallRetryDelay);
       continue;
     }
     RETURN_IF_ERROR(reply.status());

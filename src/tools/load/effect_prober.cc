@@ -8,18 +8,18 @@
 namespace kestrel::load {
 namespace {
 
-constexpr PoolSize kPoolSize{4, 64};
+constexpr PoolSize kProbePoolSize{4, 64};
 constexpr auto kProbeInterval = std::chrono::milliseconds(200);
 // The interval grows to a tenth of the probe's age.
 constexpr Clock::duration kMinPollingInterval = std::chrono::milliseconds(4);
-constexpr auto kReplyTimeout = std::chrono::seconds(1);
+constexpr auto kProbeReplyTimeout = std::chrono::seconds(1);
 // A probe that lasts this long is recorded with this latency.
 constexpr auto kProbeTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
 EffectProber::EffectProber(BenchContext& context, rpc::EventLoop& loop)
-    : context_(context), loop_(loop), client_(loop, context.access, kPoolSize) {}
+    : context_(context), loop_(loop), client_(loop, context.access, kProbePoolSize) {}
 
 void EffectProber::probe_upload(ImageId image_id, BuyerId buyer_id, LogPosition position) {
   const ImageState state = context_.model.get_image_state(image_id, buyer_id, position);
@@ -60,7 +60,7 @@ void EffectProber::send_search(Probe probe) {
     loop_.post_after(std::max(kMinPollingInterval, (Clock::now() - probe.acknowledged_at) / 10),
                      [this, probe] { send_search(probe); });
   };
-  client_.send_request(make_search_request(probe.search), make_deadline(kReplyTimeout),
+  client_.send_request(make_search_request(probe.search), make_deadline(kProbeReplyTimeout),
                        continue_probe);
 }
 

@@ -18,7 +18,7 @@ using Vectors = std::span<const Int8Vector>;
 constexpr std::size_t kSampleRowsPerCentroid = 512;
 constexpr int kIterationCount = 6;
 
-constexpr std::size_t kChunkSize = 2048;
+constexpr std::size_t kClusteringChunkSize = 2048;
 constexpr std::size_t kPrefetchDistance = 8;
 // Bounds the quadratic choice of a common cell for a product with many photos.
 constexpr std::size_t kMaxJointVectorCount = 16;
@@ -40,13 +40,14 @@ std::vector<std::uint32_t> assign_nearest(Vectors vectors, std::span<const Vecto
                                           std::size_t thread_count) {
   const std::vector<CentroidTile> tiles = simd::pack_centroids(centroids);
   std::vector<std::uint32_t> labels(vectors.size());
-  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    std::vector<CentroidKey> keys(tiles.size() * simd::kCentroidsPerTile);
-    for (std::size_t index = begin; index < end; ++index) {
-      simd::compute_centroid_keys(simd::CentroidQuery(vectors[index]), tiles, 0, keys.data());
-      labels[index] = simd::get_key_index(simd::find_next_key(keys, 0));
-    }
-  });
+  run_in_parallel(
+      thread_count, vectors.size(), kClusteringChunkSize, [&](auto begin, auto end, auto) {
+        std::vector<CentroidKey> keys(tiles.size() * simd::kCentroidsPerTile);
+        for (std::size_t index = begin; index < end; ++index) {
+          simd::compute_centroid_keys(simd::CentroidQuery(vectors[index]), tiles, 0, keys.data());
+          labels[index] = simd::get_key_index(simd::find_next_key(keys, 0));
+        }
+      });
   return labels;
 }
 
@@ -158,14 +159,15 @@ NearestCells find_nearest_cells(const CentroidTree& tree, const Int8Vector& vect
 // Visits the vectors in `order`, which keeps the tiles of neighboring groups in the CPU cache.
 void rank_cells(Vectors vectors, std::span<const std::uint32_t> order, const CentroidTree& tree,
                 std::size_t thread_count, std::span<NearestCells> nearest_cells) {
-  run_in_parallel(thread_count, order.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    std::vector<CentroidKey> keys;
-    for (std::size_t index = begin; index < end; ++index) {
-      __builtin_prefetch(&vectors[order[std::min(index + kPrefetchDistance, end - 1)]]);
-      __builtin_prefetch(&nearest_cells[order[index]]);
-      nearest_cells[order[index]] = find_nearest_cells(tree, vectors[order[index]], keys);
-    }
-  });
+  run_in_parallel(
+      thread_count, order.size(), kClusteringChunkSize, [&](auto begin, auto end, auto) {
+        std::vector<CentroidKey> keys;
+        for (std::size_t index = begin; index < end; ++index) {
+          __builtin_prefetch(&vectors[order[std::min(index + kPrefetchDistance, end - 1)]]);
+          __builtin_prefetch(&nearest_cells[order[index]]);
+          nearest_cells[order[index]] = find_nearest_cells(tree, vectors[order[index]], keys);
+        }
+      });
 }
 
 // Returns the candidate cell of members[0] that the most members share, then the nearest one in

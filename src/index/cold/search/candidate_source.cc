@@ -3,7 +3,7 @@
 namespace kestrel::cold {
 namespace {
 
-constexpr index::WorkUnits kTagCost = 4;
+constexpr index::WorkUnits kTagLookupCost = 4;
 constexpr index::WorkUnits kCandidateCost = 60;
 
 }  // namespace
@@ -50,7 +50,7 @@ void CandidateSource::add_copies(RowEstimate estimate, std::uint32_t count) {
   const LargeProduct* previous_product = nullptr;
   for (std::uint32_t remaining_count = count;; row_index = resident_.find_older_copy(row_index)) {
     const RowTag tag = resident_.get_tag(row_index);
-    work_ += kTagCost;
+    work_ += kTagLookupCost;
     const LargeProduct* const product = resident_.find_large_product(tag.owner_index);
     if ((product == nullptr || product != previous_product) && filter_.may_pass(row_index, tag)) {
       if (query_.group_by_product && !filter_.may_fail(tag, false)) previous_product = product;

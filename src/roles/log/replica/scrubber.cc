@@ -10,7 +10,7 @@ constexpr TimeMs kFileCheckIntervalMs = 1000;
 constexpr std::size_t kScrubStepBytes = 1 << 20;
 constexpr TimeMs kScrubStepIntervalMs = 100;
 constexpr TimeMs kScrubPassIntervalMs = 600'000;
-constexpr TimeMs kRetryDelayMs = 500;
+constexpr TimeMs kScrubRetryDelayMs = 500;
 constexpr raft::Index kRepairEntryCount = 256;
 
 }  // namespace
@@ -47,7 +47,8 @@ void Scrubber::scrub_entries() {
       [this](std::size_t entry_count) {
         // Skipping a failed entry keeps one that no peer can supply from ending the pass.
         scrub_index_ += std::max<std::size_t>(entry_count, 1);
-        context_.jobs.delay_job(scrub_job_, entry_count > 0 ? kScrubStepIntervalMs : kRetryDelayMs);
+        context_.jobs.delay_job(scrub_job_,
+                                entry_count > 0 ? kScrubStepIntervalMs : kScrubRetryDelayMs);
       });
 }
 
@@ -116,7 +117,7 @@ void Scrubber::finish_repair(const Status& status) {
   if (damaged_index_ < context_.peers.get_max_first_index()) {
     snapshotter_.abandon_archived_entries(damaged_index_);
   }
-  context_.jobs.delay_job(repair_job_, kRetryDelayMs);
+  context_.jobs.delay_job(repair_job_, kScrubRetryDelayMs);
 }
 
 }  // namespace kestrel::replica

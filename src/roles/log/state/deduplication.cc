@@ -8,7 +8,6 @@
 namespace kestrel::log {
 namespace {
 
-constexpr TimeMs kHourMs = 3'600'000;
 constexpr TimeMs kKeyRetentionMs = 24 * kHourMs;
 constexpr TimeMs kMaxIdleMs = std::chrono::milliseconds(KeyTable::kMaxIdleDuration).count();
 // The newest generation is never much older than kMaxIdleMs at the previous command.

@@ -13,6 +13,8 @@
 
 namespace kestrel::log {
 
+inline constexpr TimeMs kHourMs = 3'600'000;
+
 // The responses to appends whose deadline has not passed, by request ID.
 class RequestTable {
  public:

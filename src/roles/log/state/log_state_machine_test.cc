@@ -16,7 +16,6 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr TimeMs kHourMs = 3'600'000;
 constexpr std::uint64_t kUploadLimit = 100'000;
 
 class LogStateMachineTest : public testing::Test {

@@ -7,7 +7,7 @@ namespace {
 
 constexpr TimeMs kMaxGenerationDurationMs = 24 * TimeMs{3'600'000};
 constexpr std::size_t kFullGenerationCount = 8;
-constexpr std::size_t kEntriesPerBlock = 100'000;
+constexpr std::size_t kReplacementsPerBlock = 100'000;
 
 template <typename Entry>
 void insert_entries(std::vector<Entry> entries, PersistentSet<Entry>& set) {
@@ -96,9 +96,9 @@ std::optional<std::vector<ProductId>> ReplacementIndex::list_newer_products(
                                 ? entries.get_size()
                                 : entries.count_items_below({merchant_id + 1});
     for (std::size_t index = entries.count_items_below({merchant_id, version + 1}); index < end;
-         index += kEntriesPerBlock) {
+         index += kReplacementsPerBlock) {
       for (const MerchantEntry& entry :
-           entries.list_items(index, std::min(kEntriesPerBlock, end - index))) {
+           entries.list_items(index, std::min(kReplacementsPerBlock, end - index))) {
         product_ids.insert(entry.product_id);
       }
       if (product_ids.size() > max_count) return std::nullopt;
@@ -119,18 +119,19 @@ Status ReplacementIndex::write_blocks(
   for (const Generation& generation : generations_) {
     const std::size_t end =
         std::max({generation.images.get_size(), generation.merchants.get_size(), std::size_t{1}});
-    for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
+    for (std::size_t index = 0; index < end; index += kReplacementsPerBlock) {
       pb::ReplacementBlock block;
       block.set_starts_generation(index == 0);
       block.set_first_time_ms(generation.first_time_ms);
       block.set_last_time_ms(generation.last_time_ms);
       block.set_max_version(generation.max_version);
       block.set_max_unindexed_version(generation.max_unindexed_version);
-      for (const ImageEntry& entry : generation.images.list_items(index, kEntriesPerBlock)) {
+      for (const ImageEntry& entry : generation.images.list_items(index, kReplacementsPerBlock)) {
         for (const std::uint64_t value : {entry.image_id, entry.version})
           block.add_image_values(value);
       }
-      for (const MerchantEntry& entry : generation.merchants.list_items(index, kEntriesPerBlock)) {
+      for (const MerchantEntry& entry :
+           generation.merchants.list_items(index, kReplacementsPerBlock)) {
         for (const std::uint64_t value : {entry.merchant_id, entry.version, entry.product_id})
           block.add_merchant_values(value);
       }

@@ -5,11 +5,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/record/versions.h"
+#include "roles/log/state/deduplication.h"
 
 namespace kestrel::log {
 namespace {
 
-constexpr TimeMs kHourMs = 3'600'000;
 // An idle log advances in steps of KeyTable::kMaxIdleDuration.
 constexpr TimeMs kMaxStepMs = kHourMs / 2;
 // Expired entries stay below 1 in this many.

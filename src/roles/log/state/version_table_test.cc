@@ -6,6 +6,7 @@
 #include <random>
 
 #include "cluster/record/versions.h"
+#include "roles/log/state/deduplication.h"
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
 
@@ -13,7 +14,6 @@ namespace kestrel::log {
 namespace {
 
 constexpr TimeMs kStepMs = 600'000;
-constexpr TimeMs kHourMs = 3'600'000;
 constexpr TimeMs kWeekMs = kHourMs * 24 * 7;
 
 pb::Write make_delisting(ProductId product_id, std::uint64_t version) {
