@@ -39,10 +39,9 @@ void report_margins(const HotIndex& index, const dataset::Dataset& data,
       if (!dataset::has_match(query_index)) continue;
       query.vector = data.queries[query_index];
       index::HitCollector hits(query.limit, query.group_by_product);
-      // Only a work budget makes a search fail.
+      index::SearchTarget target{};
       search_index(index.get_data(), query, Calibration::make_uniform(margin), /*match_effort=*/0,
-                   /*is_primary=*/true, hits, statistics)
-          .IgnoreError();
+                   target, hits, statistics);
       actual[query_index] = hits.get_hits();
       ++search_count;
     }

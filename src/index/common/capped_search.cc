@@ -16,7 +16,10 @@ class CappedSearch {
       : search_function_(search_function), query_(query), targets_(targets), hits_(hits) {}
 
   SearchStatistics run_passes() {
-    for (SearchTarget& target : targets_) target.status = {};
+    for (SearchTarget& target : targets_) {
+      target.status = {};
+      target.sufficient_best_score = -std::numeric_limits<float>::infinity();
+    }
     MerchantFilter others = *query_.visibility;
     SearchQuery query = query_;
     query.visibility = &others;
@@ -68,8 +71,11 @@ class CappedSearch {
     // If this stops the search, the next pass fails.
     charge_work(query_, budget.get_spent_work() - charged_work).IgnoreError();
     for (std::size_t index = 0; index < targets.size(); ++index) {
-      if (targets[index].status != interruption)
-        targets_[index].status.Update(targets[index].status);
+      if (targets[index].status == interruption) continue;
+      SearchTarget& target = targets_[index];
+      target.status.Update(targets[index].status);
+      target.sufficient_best_score =
+          std::max(target.sufficient_best_score, targets[index].sufficient_best_score);
     }
     return budget.get_status() != interruption;
   }

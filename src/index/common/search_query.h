@@ -22,10 +22,21 @@ struct ReadView {
   LogPosition read_position = std::numeric_limits<LogPosition>::max();
 };
 
+// The ordinary hits are neighbors of each other. The best match may lie apart from them, and the
+// search for it grows with the distance of the best hit so far. A caller with several indexes
+// therefore gets the hits of all of them first.
+enum class SearchGoal : std::uint8_t {
+  kHitsAndBestMatch,
+  kHits,
+  // Adds only rows that score above HitCollector::get_best_score() at the start of the search.
+  kBestMatch,
+};
+
 // Borrows its spans, `visibility` and `budget` for the duration of the search.
 struct SearchQuery {
   Vector vector;  // Unit length.
   ReadView view;
+  SearchGoal goal = SearchGoal::kHitsAndBestMatch;
   std::uint32_t limit = 10;
   bool group_by_product = true;
   const MerchantFilter* visibility = nullptr;  // Required.

@@ -69,6 +69,9 @@ struct SearchTarget {
   float routing_gap = 0;  // See routing::RankedPartition.
   float max_score = 1;    // Routing would skip this index if the last hit scored higher.
   Status status;          // Output: OK only if the search of this index finished.
+  // Output of a finished SearchGoal::kHits: if the best hit of all indexes has at least this score,
+  // this index needs no SearchGoal::kBestMatch. It is -infinity after an exact scan.
+  float sufficient_best_score = std::numeric_limits<float>::infinity();
 };
 
 // Searches indexes of one tier, given in ascending routing_gap, and blocks until it is done. The

@@ -362,10 +362,10 @@ std::size_t plant_row(const IndexData& data, std::span<const Vector> rows, std::
     query.budget = &budget;
     index::HitCollector hits(query.limit, query.group_by_product);
     index::SearchStatistics statistics;
-    const Status status =
-        search_index(data, query, data.calibration.load(), std::pow(kMatchEffortPerLevel, level),
-                     /*is_primary=*/true, hits, statistics);
-    return status.ok() ? hits.get_best_score() : INFINITY;
+    index::SearchTarget target{};
+    search_index(data, query, data.calibration.load(), std::pow(kMatchEffortPerLevel, level),
+                 target, hits, statistics);
+    return target.status.ok() ? hits.get_best_score() : INFINITY;
   });
 }
 

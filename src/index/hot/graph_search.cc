@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "index/common/search_goal.h"
+
 namespace kestrel::hot {
 namespace {
 
@@ -340,9 +342,11 @@ bool GraphSearch::extend_walk() {
 }
 
 bool GraphSearch::start_match_walk() {
-  if (match_edge_length_ || match_effort_ == 0) return false;
+  if (is_seeking_match_ || match_effort_ == 0) return false;
   // Outside a tight cluster, a match is as far from other nodes as the query is.
   match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
+  if (matcher_.get_query().goal == index::SearchGoal::kHits) return false;
+  is_seeking_match_ = true;
   update_limits();
   min_deferring_gain_ = 0;
   select_deferred_groups();
@@ -375,14 +379,21 @@ float GraphSearch::estimate_match_offset() const {
 // The edges of a match are about orthogonal to its offset from the query, so their squares add up.
 // The weight allows for a match with longer edges than the mean. A best hit that is far nearer than
 // an edge is long is a match already, and a still nearer row is its neighbor.
-float GraphSearch::compute_match_distance() const {
-  if (!match_edge_length_) return 0;
-  const float best_distance = graph::convert_to_length(matcher_.get_collector().get_best_score());
-  const float length = std::min(*match_edge_length_, kMaxMatchEdgeLength * best_distance);
+float GraphSearch::compute_match_distance(float best_score) const {
+  const float best_distance = graph::convert_to_length(best_score);
+  const float length = std::min(match_edge_length_, kMaxMatchEdgeLength * best_distance);
   const float distance =
       std::min(best_distance, graph::convert_to_length(matcher_.get_query().min_score)) +
       estimate_match_offset();
   return std::sqrt(distance * distance + match_effort_ * kMatchEdgeWeight * length * length);
+}
+
+float GraphSearch::find_sufficient_best_score() const {
+  return index::find_sufficient_best_score([&](float best_score) {
+    // The walk has expanded the nodes within its bound, and opened the groups of may_hold_hit.
+    return compute_match_distance(best_score) <= limits_.bound &&
+           get_max_distance(best_score) + (1 - high_gain_) * max_reached_radius_ <= limits_.bound;
+  });
 }
 
 void GraphSearch::update_limits() {
@@ -390,7 +401,8 @@ void GraphSearch::update_limits() {
   const float max_radius = graph::decode_length(matcher_.get_data().get_bottom_layer().max_radius);
   limits_.bound = bound;
   limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
-  limits_.covered_distance = compute_match_distance();
+  limits_.covered_distance =
+      is_seeking_match_ ? compute_match_distance(matcher_.get_collector().get_best_score()) : 0;
   limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
                                                     walk_->get_hop_count() < kMaxFollowingHopCount);
   // The largest radii are usually outliers.

@@ -14,7 +14,6 @@
 #pragma once
 
 #include <limits>
-#include <optional>
 
 #include "base/lease.h"
 #include "index/graph/graph_walk.h"
@@ -43,7 +42,9 @@ class GraphSearch {
   std::size_t get_visited_count() const { return walk_->get_distance_count(); }
   std::size_t get_hop_count() const { return walk_->get_hop_count(); }
   // True once the walk has converged under its margin, and only seeks a better first hit.
-  bool is_seeking_match() const { return match_edge_length_.has_value(); }
+  bool is_seeking_match() const { return is_seeking_match_; }
+  // See index::SearchTarget. Requires that the search has converged.
+  float find_sufficient_best_score() const;
   // Of any node so far, whether or not its rows pass the filters.
   float get_nearest_distance() const { return walk_->get_nearest_distance(); }
 
@@ -87,7 +88,8 @@ class GraphSearch {
   bool scan_match_layer();
   // Returns how much farther from the query than a match its node may be.
   float estimate_match_offset() const;
-  float compute_match_distance() const;
+  // Returns how far the walk must go to find a row above `best_score`.
+  float compute_match_distance(float best_score) const;
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
   void update_limits();
@@ -103,8 +105,10 @@ class GraphSearch {
   bool is_secondary_;
   bool is_out_of_memory_ = false;
   std::size_t beam_width_;
-  float expanded_distance_ = 0;             // Set by extend_walk.
-  std::optional<float> match_edge_length_;  // Set by start_match_walk.
+  float expanded_distance_ = 0;  // Set by extend_walk.
+  // The next two are set by start_match_walk.
+  bool is_seeking_match_ = false;
+  float match_edge_length_ = 0;
   // From then on, a group is opened if the triangle inequality admits a member this near.
   float best_hit_distance_ = -INFINITY;
   index::WorkUnits charged_work_ = 0;

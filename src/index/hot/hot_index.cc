@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
+#include "index/common/search_goal.h"
 #include "index/hot/calibration.h"
 #include "index/hot/change_applier.h"
 #include "index/hot/crowded_groups.h"
@@ -327,7 +328,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        index::HitCollector& hits) {
   index::SearchStatistics statistics;
   const float widening = index::compute_page_widening(query.excluded_product_ids.size());
-  index::SearchQuery target_query = query;
+  index::SearchQuery target_query = index::apply_goal(query, hits);
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     const auto guard = data.epochs.enter_read();
@@ -335,8 +336,8 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
     target_query.effort =
         query.effort * compute_effort_share(query, target, hits, calibration.near_distance);
     calibration.scale_margins(target_query.effort * widening);
-    target.status = search_index(data, target_query, calibration, query.effort * data.match_effort,
-                                 target.routing_gap <= 0, hits, statistics);
+    search_index(data, target_query, calibration, query.effort * data.match_effort, target, hits,
+                 statistics);
   }
   return statistics;
 }

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "index/common/page_widening.h"
+#include "index/common/search_goal.h"
 #include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 #include "index/hot/member_scores.h"
@@ -308,8 +309,8 @@ std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column
   return batcher.finish_scan();
 }
 
-std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
-                              std::span<const RegionList* const> lists) {
+RegionScan scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
+                             std::span<const RegionList* const> lists, float match_effort) {
   std::vector<float> cosines(centroids.size());
   simd::compute_cosines(matcher.get_components(), centroids.data(), sizeof(simd::Int8Vector),
                         centroids.size(), cosines.data());
@@ -326,11 +327,11 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
   // The centroid of a row above the best hit is farther than the nearest one by about the row's
   // offset from the query, and by more if that offset points away from the query's cluster. All
   // three terms are half of a squared distance.
-  const auto may_hold_best_match = [&](graph::ScoredNode region) {
-    const float best_score = matcher.get_collector().get_best_score();
+  const auto may_hold_best_match = [&](graph::ScoredNode region, float best_score) {
     return region.distance <=
-           regions[0].distance + query.effort * kMatchOffsetWeight * (1 - best_score);
+           regions[0].distance + match_effort * kMatchOffsetWeight * (1 - best_score);
   };
+  RegionScan scan;
   RowBatcher batcher(matcher);
   absl::InlinedVector<RegionEntry, kBatchSize> batch;
   std::size_t region_count = 0;  // Of those with entries.
@@ -338,7 +339,11 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
   std::size_t end_region_count = kMinRegionCount;
   for (const graph::ScoredNode region : regions) {
     if (batcher.get_scored_entry_count() >= end_entry_count && region_count >= end_region_count &&
-        std::isfinite(matcher.get_score_bound()) && !may_hold_best_match(region)) {
+        std::isfinite(matcher.get_score_bound()) &&
+        (query.goal == index::SearchGoal::kHits ||
+         !may_hold_best_match(region, matcher.get_collector().get_best_score()))) {
+      scan.sufficient_best_score = index::find_sufficient_best_score(
+          [&](float best_score) { return !may_hold_best_match(region, best_score); });
       break;
     }
     if (!matcher.charge_work(lists.size() * kFilteredRowCost)) break;
@@ -349,7 +354,7 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
         matcher.get_data().rows.prefetch_block(entry.first_row);
         batch.push_back(entry);
         if (batch.size() < kBatchSize) continue;
-        if (!batcher.score_entries(batch)) return centroids.size() + batcher.finish_scan();
+        if (!batcher.score_entries(batch)) return {centroids.size() + batcher.finish_scan()};
         batch.resize(0);
         if (batcher.take_near_flag()) {
           end_entry_count = stop_factor * batcher.get_scored_entry_count() + kMinRegionEntryCount;
@@ -359,7 +364,8 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
     }
   }
   batcher.score_entries(batch);
-  return centroids.size() + batcher.finish_scan();
+  scan.distance_count = centroids.size() + batcher.finish_scan();
+  return scan;
 }
 
 }  // namespace kestrel::hot

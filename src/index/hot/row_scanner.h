@@ -15,10 +15,15 @@ std::size_t scan_row_range(RowMatcher& matcher);
 // Reads the rows from `min_row` on of some of `lists`, which list the runs of `column`.
 std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column,
                        std::span<const std::uint32_t> list_indexes, std::uint32_t min_row = 0);
+
+struct RegionScan {
+  std::size_t distance_count = 0;
+  float sufficient_best_score = -INFINITY;  // See index::SearchTarget.
+};
 // Reads the regions of `lists` in the order of their centroids' distances, until it has a bound and
 // has gone about twice as far as the last region with a near node. Rows that fail the filters do
-// not count as progress.
-std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
-                              std::span<const RegionList* const> lists);
+// not count as progress. `match_effort` scales the further scan for the best match.
+RegionScan scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
+                             std::span<const RegionList* const> lists, float match_effort = 1);
 
 }  // namespace kestrel::hot

@@ -102,6 +102,8 @@ class IndexSearch {
     return matcher_.is_stopped() ? query_.budget->get_status() : Status();
   }
 
+  float get_sufficient_best_score() const { return sufficient_best_score_; }
+
  private:
   simd::Int8Vector encode_query() const {
     return simd::quantize_vector(encode_half_vector(query_.vector));
@@ -179,7 +181,10 @@ class IndexSearch {
   std::size_t scan_regions() {
     matcher_.get_collector().assume_hidden_neighbors();
     const RegionPlan& plan = region_plan_;
-    std::size_t distance_count = scan_near_regions(matcher_, plan.source->centroids, plan.lists);
+    const RegionScan scan =
+        scan_near_regions(matcher_, plan.source->centroids, plan.lists, match_effort_);
+    sufficient_best_score_ = scan.sufficient_best_score;
+    std::size_t distance_count = scan.distance_count;
     distance_count += scan_lists(matcher_, data_.merchants, kMerchantIndex, plan.listed_merchants,
                                  plan.source->end_row);
     distance_count += scan_lists(matcher_, data_.merchants, kMerchantIndex, plan.other_merchants);
@@ -239,7 +244,9 @@ class IndexSearch {
     statistics_.distance_count += search.get_distance_count();
     statistics_.round_count += search.get_hop_count();
     // Without a bound the search has run out of edges, and other rows may still pass.
-    return has_converged && std::isfinite(matcher_.get_score_bound());
+    if (!has_converged || !std::isfinite(matcher_.get_score_bound())) return false;
+    sufficient_best_score_ = search.find_sufficient_best_score();
+    return true;
   }
 
   void select_categories() {
@@ -283,6 +290,7 @@ class IndexSearch {
   ListSelection merchants_;
   ListSelection categories_;
   RegionPlan region_plan_;
+  float sufficient_best_score_ = -INFINITY;
   bool has_selected_merchants_ = false;
   bool may_declare_work_;
   bool is_out_of_memory_ = false;
@@ -290,14 +298,15 @@ class IndexSearch {
 
 }  // namespace
 
-Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, float match_effort, bool is_primary,
-                    index::HitCollector& hits, index::SearchStatistics& statistics) {
+void search_index(const IndexData& data, const index::SearchQuery& query,
+                  const Calibration& calibration, float match_effort, index::SearchTarget& target,
+                  index::HitCollector& hits, index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch search(matcher, calibration, match_effort, is_primary, statistics);
+  IndexSearch search(matcher, calibration, match_effort, target.routing_gap <= 0, statistics);
   search.run_search();
-  return search.get_status();
+  target.status = search.get_status();
+  target.sufficient_best_score = search.get_sufficient_best_score();
 }
 
 }  // namespace kestrel::hot

@@ -6,16 +6,15 @@
 // plan.
 #pragma once
 
-#include "index/common/hit_collector.h"
+#include "index/common/segment_index.h"
 #include "index/hot/index_data.h"
 
 namespace kestrel::hot {
 
-// Adds to `hits` and `statistics`. Fails only if the query's budget stops the search.
-// `is_primary` means that the query's own vector belongs to this partition. See GraphSearch for
-// `match_effort`.
-Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, float match_effort, bool is_primary,
-                    index::HitCollector& hits, index::SearchStatistics& statistics);
+// Adds to `hits` and `statistics`, and sets the outputs of `target`, whose index it ignores. See
+// GraphSearch for `match_effort`.
+void search_index(const IndexData& data, const index::SearchQuery& query,
+                  const Calibration& calibration, float match_effort, index::SearchTarget& target,
+                  index::HitCollector& hits, index::SearchStatistics& statistics);
 
 }  // namespace kestrel::hot

@@ -11,6 +11,7 @@
 #include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"
+#include "index/common/search_goal.h"
 
 namespace kestrel::cold {
 namespace {
@@ -72,6 +73,7 @@ struct SegmentSearch {
         file(index.get_file()),
         is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
         widths(trial_widths.value_or(file.header.scan_widths)),
+        goal(query.goal),
         match_weight(is_exhaustive ? 0 : kMatchOffsetWeight * match_effort),
         filter(index, query),
         source(file, query, target_index, filter, pool),
@@ -127,7 +129,17 @@ struct SegmentSearch {
   }
   // Cells beyond this distance can be discarded for the rest of the pass.
   float compute_max_scan_distance() const {
-    return compute_scan_distance(pool.get_admission_bound(), kLowestScore);
+    return compute_scan_distance(pool.get_admission_bound(),
+                                 goal == index::SearchGoal::kHits ? 1 : kLowestScore);
+  }
+  // See SearchTarget. Requires that the pass has ended.
+  float find_sufficient_best_score() const {
+    if (is_listed || is_exhaustive) return kLowestScore;
+    const float score_bound = pool.predict_score_bound();
+    const float scan_distance = predict_scan_distance();
+    return index::find_sufficient_best_score([&](float best_score) {
+      return compute_match_distance(score_bound, best_score) <= scan_distance;
+    });
   }
 
   // Scoring this many rows costs less than ranking the many cells that their distant hits admit.
@@ -153,6 +165,7 @@ struct SegmentSearch {
   const SegmentFile& file;
   const bool is_exhaustive;
   const ScanWidths widths;
+  const index::SearchGoal goal;
   const float match_weight;
   const SegmentFilter filter;
   CandidateSource source;
@@ -186,6 +199,8 @@ class Search {
         statistics_.distance_count += segment.scanner.get_code_count();
       }
     } while (!is_stopped_ && pool_.restart_if_bound_was_missed());
+    for (const SegmentSearch& segment : segments_)
+      segment.target.sufficient_best_score = segment.find_sufficient_best_score();
     return statistics_;
   }
 
@@ -228,6 +243,7 @@ class Search {
   // It comes last, so that a search that its budget stops there already has its other hits. Returns
   // false if it had started before.
   bool start_match_scan() {
+    if (query_.goal == index::SearchGoal::kHits) return false;
     bool is_new = false;
     for (SegmentSearch& segment : segments_) is_new |= !std::exchange(segment.seeks_match, true);
     return is_new;
@@ -511,7 +527,7 @@ class Search {
 
 SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarget> targets,
                                  index::HitCollector& hits) {
-  SearchQuery widened_query = query;
+  SearchQuery widened_query = index::apply_goal(query, hits);
   widened_query.effort *= index::compute_page_widening(query.excluded_product_ids.size());
   return Search(widened_query, targets, hits, std::nullopt, widened_query.effort).run_passes();
 }

@@ -1,0 +1,31 @@
+// What both tiers share in following a SearchGoal.
+#pragma once
+
+#include <cmath>
+
+#include "index/common/hit_collector.h"
+
+namespace kestrel::index {
+
+// Returns `query`, with a min_score above the best score of `hits` if its goal is kBestMatch.
+inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
+  if (query.goal == SearchGoal::kBestMatch && std::isfinite(hits.get_best_score()))
+    query.min_score = std::max(query.min_score, std::nextafter(hits.get_best_score(), INFINITY));
+  return query;
+}
+
+// Returns a SearchTarget::sufficient_best_score. is_covered(best_score) tells whether the finished
+// search has done all that one for the best match would do, and must hold for higher scores too.
+float find_sufficient_best_score(const auto& is_covered) {
+  constexpr int kBisectionStepCount = 10;
+  if (is_covered(-1.0F)) return -INFINITY;
+  if (!is_covered(1.0F)) return INFINITY;
+  float score = 1;
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const float lower_score = score - 1.0F / (1 << step);
+    if (is_covered(lower_score)) score = lower_score;
+  }
+  return score;
+}
+
+}  // namespace kestrel::index
