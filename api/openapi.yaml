@@ -20,7 +20,7 @@ x-list-operation: &list
   parameters:
     - {$ref: "#/components/parameters/MinLogPosition"}
     - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-    - {name: cursor, in: query, schema: {type: string, pattern: "^[0-9]*$"}}
+    - {name: cursor, in: query, schema: {type: string, pattern: "^(0|[1-9][0-9]*)?$"}}
   responses:
     <<: *errors
     "200":
@@ -248,7 +248,7 @@ components:
       in: path
       required: true
       example: "1"
-      schema: {$ref: "#/components/schemas/Decimal"}
+      schema: {$ref: "#/components/schemas/IdString"}
     MinLogPosition:
       {name: min_log_position, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
     IdempotencyKey:
@@ -275,10 +275,16 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Decimal: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
-    Id:
+    Uint64:
       oneOf:
         - {$ref: "#/components/schemas/Decimal"}
-        - {type: integer, minimum: 0, maximum: 18446744073709551615}
+        - &uint64 {type: integer, minimum: 0, maximum: 18446744073709551615}
+    IdString:
+      type: string
+      pattern: "^(0|[1-9][0-9]*)$"
+      description: An unsigned 64-bit integer without a leading zero.
+    Id:
+      oneOf: [{$ref: "#/components/schemas/IdString"}, *uint64]
     WriteIds: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
     CategoryId: {type: integer, minimum: 0, maximum: 65535}
     FilterIds: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
@@ -298,7 +304,7 @@ components:
     Scopes:
       {type: array, minItems: 1, maxItems: 4, items: {type: string, enum: [search, read, write, admin]}}
     Version:
-      $ref: "#/components/schemas/Id"
+      $ref: "#/components/schemas/Uint64"
       description: Chosen by the client. An item applies only if it is above the stored version.
 
     Buyer:
@@ -334,7 +340,7 @@ components:
         uploaded_after: {$ref: "#/components/schemas/Time"}
         uploaded_before: {$ref: "#/components/schemas/Time"}
         min_score: {$ref: "#/components/schemas/Score"}
-        min_log_position: {$ref: "#/components/schemas/Id"}
+        min_log_position: {$ref: "#/components/schemas/Uint64"}
         timeout_ms: {$ref: "#/components/schemas/Timeout"}
         allow_partial: {type: boolean, default: true}
     SearchResponse:
@@ -531,7 +537,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        min_log_position: {$ref: "#/components/schemas/Id"}
+        min_log_position: {$ref: "#/components/schemas/Uint64"}
         timeout_ms: {$ref: "#/components/schemas/Timeout"}
     Counts:
       type: object
@@ -548,7 +554,7 @@ components:
       minProperties: 1
       maxProperties: 1
       properties:
-        up_to_position: {$ref: "#/components/schemas/Id"}
+        up_to_position: {$ref: "#/components/schemas/Uint64"}
         before_time: {$ref: "#/components/schemas/Time"}
     KeyRequest:
       type: object

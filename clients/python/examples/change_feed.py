@@ -18,7 +18,13 @@ from typing import Any
 import numpy as np
 
 from kestrel_search import ApiError, Client, Rules, UnavailableError, WriteResult
-from kestrel_search.encoding import DIMENSION, encode_fields, encode_id, validate_vectors
+from kestrel_search.encoding import (
+    DIMENSION,
+    encode_fields,
+    encode_id,
+    encode_uint64,
+    validate_vectors,
+)
 
 Event = dict[str, Any]
 RETRY_INTERVAL_S = 1
@@ -48,7 +54,8 @@ def check_event(event: Event) -> None:
         raise ValueError(f"expected a JSON object with a type in {list(EVENT_FIELDS)}")
     required, optional = EVENT_FIELDS[event["type"]]
     check_fields(event, ("type", "id", "sequence", *required), optional)
-    for name in event.keys() & {"id", "sequence", "merchant_id"}:
+    encode_uint64(event["sequence"], "sequence")
+    for name in event.keys() & {"id", "merchant_id"}:
         encode_id(event[name], name)
     for name in event.keys() & {"listed", "images", *LIST_FIELDS}:
         expected_type = bool if name == "listed" else list
@@ -59,7 +66,7 @@ def check_event(event: Event) -> None:
     for image in event.get("images", ()):
         check_fields(image, ("image_id", "vector"), ("category_id",))
         encode_id(image["image_id"], "image_id")
-        encode_id(image.get("category_id", 0), "category_id")
+        encode_uint64(image.get("category_id", 0), "category_id")
         validate_vectors(image["vector"], "vector", (DIMENSION,))
 
 

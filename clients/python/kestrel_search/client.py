@@ -12,12 +12,14 @@ from numpy.typing import ArrayLike
 from kestrel_search.batching import BATCH_SIZE, split_batches
 from kestrel_search.encoding import (
     DIMENSION,
-    encode_categories,
+    convert_to_list,
+    encode_category_column,
     encode_fields,
     encode_id,
     encode_id_column,
     encode_ids,
     encode_image_fields,
+    encode_uint64,
     encode_visibility_change,
     validate_vectors,
 )
@@ -58,7 +60,7 @@ class Client:
         attempt_timeout_s: float = 10,
         retry_timeout_s: float = 60,
     ) -> None:
-        urls = [urls] if isinstance(urls, str) else urls
+        urls = [urls] if isinstance(urls, str) else convert_to_list(urls, "urls")
         self._transport = Transport(urls, api_key, ca_file, attempt_timeout_s)
         self._attempt_timeout_s = attempt_timeout_s
         self._retry_timeout_s = retry_timeout_s
@@ -139,7 +141,7 @@ class Client:
             ids,
             encode_id_column(product_ids, "product_ids", len(ids)),
             encode_id_column(merchant_ids, "merchant_ids", len(ids)),
-            encode_categories(encode_id_column(category_ids, "category_ids", len(ids))),
+            encode_category_column(category_ids, len(ids)),
             validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
             strict=True,
         )
@@ -166,7 +168,7 @@ class Client:
         _check_iterator(image_ids, ids, idempotency_key)
         rows = zip(
             ids,
-            encode_categories(encode_id_column(category_ids, "category_ids", len(ids))),
+            encode_category_column(category_ids, len(ids)),
             validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
             strict=True,
         )
@@ -231,7 +233,7 @@ class Client:
     def change_visibility(
         self, changes: Iterable[VisibilityChange], *, idempotency_key: str | None = None
     ) -> WriteResult:
-        items = [encode_visibility_change(change) for change in changes]
+        items = [encode_visibility_change(change) for change in convert_to_list(changes, "changes")]
         _check_iterator(changes, items, idempotency_key)
         _check_change_versions(items)
         path = "/v1/merchants/visibility"
@@ -308,7 +310,9 @@ class Client:
     ) -> WriteResult:
         items = encode_ids(ids, field)
         _check_iterator(ids, items, key)
-        column = None if versions is None else encode_id_column(versions, "versions", len(items))
+        column = None
+        if versions is not None:
+            column = encode_id_column(versions, "versions", len(items), encode_uint64)
         if isinstance(ids, set | frozenset):
             return self._write_set(path, field, items, int, key, column)
         return self._write_batches(path, field, items, key, column)

@@ -2,7 +2,7 @@
 
 import json
 import operator
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from datetime import UTC, datetime
 from typing import Any, get_args
 
@@ -18,9 +18,11 @@ MAX_REGION_COUNT = 1000
 MAX_BUYER_COUNT = 1_000_000
 MAX_BODY_BYTES = 8 << 20
 
+Encoder = Callable[[Id, str], str]
 
-def encode_id(value: Id, name: str) -> str:
-    """Rejects what could become another ID: a float is rounded, and int("1_2") is 12."""
+
+def encode_uint64(value: Id, name: str) -> str:
+    """Rejects what could become another number: a float is rounded, and int("1_2") is 12."""
     try:
         if isinstance(value, str):
             number = int(value) if value.isascii() and value.isdecimal() else -1
@@ -33,25 +35,41 @@ def encode_id(value: Id, name: str) -> str:
     return str(number)
 
 
-def encode_ids(values: Iterable[Id], name: str) -> list[str]:
-    items = _convert_to_list(values, name)
-    return [encode_id(value, f"{name}[{index}]") for index, value in enumerate(items)]
+def encode_id(value: Id, name: str) -> str:
+    """In a catalog, "00123" and "123" may name two items, so only the second is an ID."""
+    text = encode_uint64(value, name)
+    if isinstance(value, str) and value != text:
+        raise ValueError(
+            f"{name} has a leading zero, so it could name the same item as another ID: {value!r}"
+        )
+    return text
 
 
-def encode_id_column(values: Id | Iterable[Id], name: str, row_count: int) -> list[str]:
+def encode_ids(values: Iterable[Id], name: str, encode: Encoder = encode_id) -> list[str]:
+    items = convert_to_list(values, name)
+    return [encode(value, f"{name}[{index}]") for index, value in enumerate(items)]
+
+
+def encode_id_column(
+    values: Id | Iterable[Id], name: str, row_count: int, encode: Encoder = encode_id
+) -> list[str]:
     """Return `row_count` IDs. A single ID applies to every row."""
     if isinstance(values, str) or not isinstance(values, Iterable):
-        return [encode_id(values, name)] * row_count
+        return [encode(values, name)] * row_count
     if isinstance(values, Mapping) or (isinstance(values, set | frozenset) and row_count > 1):
         raise TypeError(f"{name} must be in the order of the rows, got a {type(values).__name__}")
-    ids = encode_ids(values, name)
+    ids = encode_ids(values, name, encode)
     if len(ids) != row_count:
         raise ValueError(f"{name} has {len(ids)} values, expected {row_count}")
     return ids
 
 
-def encode_categories(values: Iterable[Id]) -> list[int]:
-    categories = [int(value) for value in encode_ids(values, "category_ids")]
+def encode_category_column(values: Id | Iterable[Id], row_count: int) -> list[int]:
+    return _encode_categories(encode_id_column(values, "category_ids", row_count, encode_uint64))
+
+
+def _encode_categories(values: Iterable[Id]) -> list[int]:
+    categories = [int(value) for value in encode_ids(values, "category_ids", encode_uint64)]
     for index, category in enumerate(categories):
         if category > MAX_CATEGORY_ID:
             raise ValueError(
@@ -115,7 +133,7 @@ def order_items(items: list[Any], source: Iterable[Any]) -> list[Any]:
 
 
 def _encode_regions(values: Iterable[Any], name: str) -> list[str]:
-    regions = _convert_to_list(values, name)
+    regions = convert_to_list(values, name)
     if len(regions) > MAX_REGION_COUNT:
         raise ValueError(f"{name} has {len(regions)} items, expected at most {MAX_REGION_COUNT}")
     for index, region in enumerate(regions):
@@ -130,10 +148,12 @@ def _encode_regions(values: Iterable[Any], name: str) -> list[str]:
 
 def _encode_field(name: str, value: Any) -> Any:
     if name == "category_ids":
-        return encode_categories(value)
+        return _encode_categories(value)
     match name.rpartition("_")[2]:
-        case "id" | "position" | "version":
+        case "id":
             return encode_id(value, name)
+        case "position" | "version":
+            return encode_uint64(value, name)
         case "ids" | "buyers":
             return order_items(encode_ids(value, name), value)
         case "regions":
@@ -149,8 +169,13 @@ def _encode_field(name: str, value: Any) -> Any:
     return value.item() if isinstance(value, np.generic) else value
 
 
-def _convert_to_list(values: Iterable[Any], name: str) -> list[Any]:
-    """Iterating over the string "42" would silently give the IDs 4 and 2."""
+def convert_to_list(values: Iterable[Any], name: str) -> list[Any]:
+    """Iterating gives the IDs 4 and 2 for the string "42", and column labels for a DataFrame."""
     if isinstance(values, str | bytes | bytearray) or not isinstance(values, Iterable):
         raise TypeError(f"{name} must be a collection, got {values!r}")
+    if (dimension_count := getattr(values, "ndim", 1)) != 1:
+        raise TypeError(
+            f"{name} must have one dimension, got a {type(values).__name__} with "
+            f"{dimension_count}; pass one of its columns"
+        )
     return list(values)

@@ -102,8 +102,9 @@ std::uint64_t hash_element(dom::element element, std::uint64_t seed) {
   if (double number = 0; !element.get(number)) return hash_value(number, seed);
   if (std::string_view text; !element.get(text)) {
     const std::optional<std::uint64_t> integer = parse_decimal(text);
-    const bool has_leading_zero = text.size() > 1 && text[0] == '0';  // Significant in a region.
-    return integer && !has_leading_zero ? hash_integer(*integer) : compute_checksum(text, seed + 1);
+    // A leading zero is significant in a region.
+    return integer && !has_leading_zero(text) ? hash_integer(*integer)
+                                              : compute_checksum(text, seed + 1);
   }
   std::uint64_t hash = hash_value(static_cast<char>(element.type()), seed);
   if (dom::array array; !element.get(array)) {
@@ -124,6 +125,10 @@ std::optional<std::uint64_t> parse_decimal(std::string_view text) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end()) return std::nullopt;
   return value;
+}
+
+bool has_leading_zero(std::string_view text) {
+  return text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
 }
 
 void JsonValue::read_object(std::initializer_list<JsonField> fields) const {
@@ -178,13 +183,20 @@ void JsonValue::read_numbers(std::span<double> numbers) const {
   }
 }
 
-std::uint64_t JsonValue::read_id() const {
-  if (std::uint64_t id = 0; !element_.get(id)) return id;
+std::uint64_t JsonValue::read_uint64() const {
+  if (std::uint64_t value = 0; !element_.get(value)) return value;
   if (std::string_view text; !element_.get(text)) {
-    if (const auto id = parse_decimal(text)) return *id;
+    if (const auto value = parse_decimal(text)) return *value;
   }
   report_error("expected an unsigned 64-bit integer or its decimal string");
   return 0;
+}
+
+std::uint64_t JsonValue::read_id() const {
+  if (std::string_view text; !element_.get(text) && has_leading_zero(text)) {
+    report_error(kLeadingZeroMessage);
+  }
+  return read_uint64();
 }
 
 std::uint32_t JsonValue::read_integer(std::uint32_t min_value, std::uint32_t max_value) const {

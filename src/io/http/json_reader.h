@@ -23,6 +23,12 @@ enum Presence { kOptional, kRequired };
 // Accepts only decimal digits.
 std::optional<std::uint64_t> parse_decimal(std::string_view text);
 
+// In a catalog, "00123" and "123" may name two items, so only one of them can be an image, product,
+// merchant or buyer ID. Versions and log positions are quantities, and may be padded.
+bool has_leading_zero(std::string_view text);
+inline constexpr std::string_view kLeadingZeroMessage =
+    "has a leading zero, so it could name the same item as another ID";
+
 // Valid only inside the visitor that receives it.
 class JsonValue {
  public:
@@ -33,6 +39,8 @@ class JsonValue {
   void read_numbers(std::span<double> numbers) const;
 
   // An unsigned 64-bit integer, or its decimal string.
+  std::uint64_t read_uint64() const;
+  // Likewise, but without a leading zero.
   std::uint64_t read_id() const;
   std::uint32_t read_integer(std::uint32_t min_value, std::uint32_t max_value) const;
   double read_number(double min_value, double max_value) const;

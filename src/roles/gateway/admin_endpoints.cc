@@ -110,7 +110,7 @@ void handle_request_handoff(const Call& call) {
   std::optional<absl::Time> time;
   const auto read_request = [&](const http::JsonValue& body) {
     body.read_object({
-        {"up_to_position", kOptional, [&](auto& value) { position = value.read_id(); }},
+        {"up_to_position", kOptional, [&](auto& value) { position = value.read_uint64(); }},
         {"before_time", kOptional, [&](auto& value) { time = value.read_time(); }},
     });
     if (position.has_value() == time.has_value())

@@ -130,7 +130,7 @@ void handle_count_images(const Call& call) {
   const auto read_request = [&](const http::JsonValue& body) {
     body.read_object({
         {"min_log_position", http::kOptional,
-         [&](auto& value) { spec.min_position = value.read_id(); }},
+         [&](auto& value) { spec.min_position = value.read_uint64(); }},
         {"timeout_ms", http::kOptional, [&](auto& value) { spec.timeout = read_timeout(value); }},
     });
   };

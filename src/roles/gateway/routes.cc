@@ -77,6 +77,10 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 }
 
 Status parse_parameter(std::string_view name, std::string_view text, std::uint64_t& value) {
+  // A cursor is an image ID.
+  if ((name == "id" || name == "cursor") && http::has_leading_zero(text)) {
+    return make_error(StatusCode::kInvalidArgument, "{}: {}", name, http::kLeadingZeroMessage);
+  }
   const std::optional<std::uint64_t> parsed = http::parse_decimal(text);
   if (!parsed) {
     return make_error(StatusCode::kInvalidArgument, "{}: expected an unsigned 64-bit integer",

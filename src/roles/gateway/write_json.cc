@@ -46,7 +46,7 @@ void check_disjoint(const JsonValue& item, const List& added, const List& remove
 }
 
 auto make_version_reader(pb::Write& write) {
-  return [&](const JsonValue& value) { write.add_versions(value.read_id()); };
+  return [&](const JsonValue& value) { write.add_versions(value.read_uint64()); };
 }
 
 // `change` is the last one of `write`.
@@ -162,12 +162,11 @@ void read_product_replacement(const JsonValue& body, ProductId product_id, pb::W
 void read_id_list(const JsonValue& body, std::string_view field_name,
                   pb::IdList* (pb::Write::*get_list)(), pb::Write& write) {
   pb::IdList& list = *(write.*get_list)();
-  const auto make_reader = [](IdField* values) {
-    return [=](const JsonValue& value) { read_ids(value, 1, kMaxItemCount, *values); };
-  };
   body.read_object({
-      {field_name, kRequired, make_reader(list.mutable_ids())},
-      {"versions", kOptional, make_reader(write.mutable_versions())},
+      {field_name, kRequired,
+       [&](auto& value) { read_ids(value, 1, kMaxItemCount, *list.mutable_ids()); }},
+      {"versions", kOptional,
+       [&](auto& value) { value.read_array(1, kMaxItemCount, make_version_reader(write)); }},
   });
   if (body.has_error() || write.versions().empty() || write.versions_size() == list.ids_size())
     return;

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <map>
 
+#include "io/http/json_reader.h"
 #include "tools/import/file/line_reader.h"
 
 namespace kestrel::import_file {
@@ -45,10 +46,15 @@ class ObjectParser {
         RETURN_IF_ERROR(read_unknown_value(get_unknown_field(name, 0), value, 0, row));
         continue;
       }
-      const char* problem = is_seen[*field] ? "appears twice" : read_value(*field, value, row);
-      if (problem != nullptr)
-        return make_error(StatusCode::kInvalidArgument, "{}: {}", kFieldNames[*field], problem);
+      if (is_seen[*field])
+        return make_error(StatusCode::kInvalidArgument, "{}: appears twice", kFieldNames[*field]);
       is_seen[*field] = true;
+      if (field == kVector) {
+        RETURN_IF_ERROR(read_components(value));
+        row.vector = components_;
+      } else if (!read_text(value, row.texts[*field].emplace())) {
+        return make_error(StatusCode::kInvalidArgument, "{}: malformed value", kFieldNames[*field]);
+      }
     }
     // There is a location only if text follows the object.
     if (!document.current_location().error()) return make_syntax_error();
@@ -114,20 +120,19 @@ class ObjectParser {
     return true;
   }
 
-  // Returns the problem, or nullptr.
-  const char* read_value(Field field, ondemand::value value, RawRow& row) {
-    if (field != kVector) {
-      return read_text(value, row.texts[field].emplace()) ? nullptr : "malformed value";
-    }
-    components_.clear();
+  // The HTTP API's reader parses the numbers, because the On-Demand API of simdjson 3.0 misreads
+  // those with 20 or more digits.
+  Status read_components(ondemand::value value) {
     ondemand::array array;
-    if (value.get(array)) return "expected an array of numbers";
-    for (auto component : array) {
-      if (component.get(components_.emplace_back()))
-        return "a component is not a finite, unquoted number";
-    }
-    row.vector = components_;
-    return nullptr;
+    std::string_view text;
+    if (value.get(array)) return absl::InvalidArgumentError("vector: expected an array of numbers");
+    if (array.raw_json().get(text)) return make_syntax_error();
+    vector_json_.reserve(padded_line_.capacity());
+    vector_json_.assign(R"({"vector":)").append(text).push_back('}');
+    return vector_reader_.read_document(vector_json_, [&](const http::JsonValue& object) {
+      object.read_object(
+          {{"vector", http::kRequired, [&](auto& numbers) { numbers.read_numbers(components_); }}});
+    });
   }
 
   const ParseOptions& options_;
@@ -135,7 +140,9 @@ class ObjectParser {
   std::map<std::string, UnknownField, std::less<>> unknown_fields_;
   ondemand::parser parser_;
   std::string padded_line_;
-  std::vector<double> components_;
+  http::JsonReader vector_reader_;
+  std::string vector_json_;
+  std::array<double, kDimension> components_ = {};
 };
 
 class JsonLinesReader final : public bulk_import::BlockReader {

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <set>
 
+#include "io/http/json_reader.h"
 #include "tools/import/file/line_reader.h"
 #include "tools/import/file/state_words.h"
 
@@ -26,6 +27,8 @@ Result<std::uint64_t> parse_id(const RawRow& raw, Field field) {
   const std::string_view text = trim_whitespace(raw.texts[field].value_or(""));
   if (text.empty())
     return make_error(StatusCode::kInvalidArgument, "{}: missing", kFieldNames[field]);
+  if (field != kCategoryId && http::has_leading_zero(text))
+    return make_value_error(field, text, http::kLeadingZeroMessage);
   std::uint64_t id = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
   const std::string_view suffix(end, text.end());

@@ -132,7 +132,7 @@ Result<std::size_t> read_versions(const std::vector<InputPath>& paths,
       object.read_object({
           {"type", http::kRequired, read_kind},
           {"id", http::kRequired, [&](auto& value) { line.id = value.read_id(); }},
-          {"version", http::kRequired, [&](auto& value) { line.version = value.read_id(); }},
+          {"version", http::kRequired, [&](auto& value) { line.version = value.read_uint64(); }},
           {"age_hours", http::kOptional,
            [&](auto& value) { line.age_hours = value.read_integer(0, UINT32_MAX); }},
       });
