@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.harness.cluster import Node
 
 FRAME_HEADER = struct.Struct("<IIQ")
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = 4
 OK, PERMISSION_DENIED, FAILED_PRECONDITION, UNAUTHENTICATED = 0, 7, 9, 16
 
 

@@ -55,8 +55,6 @@ bool is_role_allowed(RoleSet MethodRule::*allowed_roles, std::string_view role,
 
 Status check_older_peer(const rpc::Principal& peer, std::string_view method_name,
                         std::uint32_t min_level) {
-  // Release 0.2.0 offers no level in the handshake. Servers tell it from 0.1.0 by its requests.
-  if (min_level <= kPreviousFeatureLevel) return {};
   // These let a refused node find the leader and appear in the cluster's status.
   if (method_name == "log.Describe" || method_name == "log.Heartbeat") return {};
   return refuse_older_peer(peer, min_level);
@@ -67,7 +65,7 @@ Status check_older_peer(const rpc::Principal& peer, std::string_view method_name
 Status refuse_older_peer(const rpc::Principal& peer, std::uint32_t min_level) {
   const std::string message = fmt::format(
       "{} is refused, because its release is below feature_level={}: restart it with release {}. "
-      "A cluster of release 0.1.0 needs a full restart",
+      "A cluster of a release before 0.4.0 needs a full restart",
       peer.name, min_level, get_version());
   rpc::log_repeated_warning(message);
   return peer.role == kOperatorName ? absl::PermissionDeniedError(message)

@@ -9,15 +9,15 @@ namespace kestrel::rpc {
 namespace {
 
 static_assert(kFeatureLevel < 10, "a protocol name has one digit");
-static_assert(kFeatureLevel - kPreviousFeatureLevel == 2, "kProtocols lists three levels");
 
 constexpr unsigned char kNameLength = sizeof("kestrel/0") - 1;
 
-// Each name follows its length. The first is preferred.
+// Each name follows its length. The first is preferred. The last lets a peer that is too old
+// complete its handshake, so that its refusal can name it.
 constexpr auto kProtocols = std::to_array<unsigned char>(
-    {kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel,      //
-     kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel - 1,  //
-     kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kPreviousFeatureLevel});
+    {kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel,          //
+     kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kPreviousFeatureLevel,  //
+     kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kPreviousFeatureLevel - 1});
 
 int select_protocol(SSL* /*session*/, const unsigned char** name, unsigned char* name_length,
                     const unsigned char* offer, unsigned int offer_length, void* /*argument*/) {

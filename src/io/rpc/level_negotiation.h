@@ -7,8 +7,8 @@
 
 namespace kestrel::rpc {
 
-// Offers the levels from kPreviousFeatureLevel to kFeatureLevel. The handshake fails if the peer
-// offers only other levels, and succeeds if it offers none.
+// Offers the levels from kPreviousFeatureLevel - 1 to kFeatureLevel. The handshake fails if the
+// peer offers only other levels, and succeeds if it offers none.
 void offer_feature_levels(SSL_CTX& context);
 
 // Returns 0 if the peer offered no level.

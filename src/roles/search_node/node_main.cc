@@ -49,14 +49,6 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   SearchNode node(std::move(options));
 
   rpc::Server server(node.list_loops(), context.credentials);
-  // A gateway of release 0.1.0 would take packed hits for an empty answer.
-  server.add_interceptor(
-      kReadMethod, [](const rpc::Principal& caller, const pb::ReadRequest& request) {
-        const bool is_too_old =
-            request.has_search() && !request.search().is_exhaustive() &&
-            std::max(caller.feature_level, request.feature_level()) < kPreviousFeatureLevel;
-        return is_too_old ? config::refuse_older_peer(caller, kPreviousFeatureLevel) : Status();
-      });
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
   server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
     node.cancel_reads(request.read_id());

@@ -26,8 +26,6 @@ Status check_sender(const rpc::Principal& caller, std::string_view name, std::st
 
 Status intercept_delivery(const rpc::Principal& caller,
                           const replica::wire::DeliverRequest& request) {
-  // Only logs. The replica drops the message itself, and must see its level to withhold entries.
-  ReleaseGuard::check_stated_level(caller, request.feature_level()).IgnoreError();
   return check_sender(caller, request.message().sender(),
                       config::get_role_name(config::Role::kLog));
 }
@@ -50,34 +48,20 @@ AccessGuard::AccessGuard(rpc::Server& server, const config::ClusterContext& cont
                          const LogStateMachine& state_machine)
     : revocation_thread_(follow_revocations, std::cref(state_machine), context.credentials) {
   server.add_interceptor(log_methods::kHeartbeat,
-                         [this](const rpc::Principal& caller, pb::NodeStatus& node) {
-                           releases_.record_heartbeat(caller, node.feature_level());
+                         [](const rpc::Principal& caller, pb::NodeStatus& node) {
                            node.set_certificate_serial(caller.serial);
                            return check_sender(caller, node.name(), node.role());
                          });
-  const auto check_read = [this](const rpc::Principal& caller, const auto&) {
-    return releases_.check_read(caller);
-  };
-  server.add_interceptor(log_methods::kConfirm, check_read);
-  server.add_interceptor(log_methods::kGetManifest, check_read);
-  server.add_interceptor(log_methods::kGetStatus, check_read);
-  const auto check_stated_level = [](const rpc::Principal& caller, const auto& request) {
-    return ReleaseGuard::check_stated_level(caller, request.feature_level());
-  };
-  server.add_interceptor(log_methods::kReadRecords, check_stated_level);
-  server.add_interceptor(log_methods::kGetStatePage, check_stated_level);
   server.add_interceptor(replica::kDeliverMethod, intercept_delivery);
   server.add_interceptor(
       log_methods::kAppend,
-      [this, &state_machine,
-       admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256)](
+      [&state_machine, admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256)](
           const rpc::Principal& caller, const pb::AppendRequest& request) {
         const auto manifest = state_machine.get_summary().state.manifest;
         // The server's own check follows the manifest with a delay.
-        if (manifest->feature_level() > std::max(caller.feature_level, kPreviousFeatureLevel)) {
+        if (manifest->feature_level() > caller.feature_level) {
           return config::refuse_older_peer(caller, manifest->feature_level());
         }
-        RETURN_IF_ERROR(releases_.check_append(caller, request.write()));
         RETURN_IF_ERROR(
             check_write_permission(caller, request.write(), *manifest, admin_key_sha256));
         return check_api_key(caller, request, *manifest);

@@ -4,7 +4,6 @@
 
 #include "cluster/config/node_context.h"
 #include "io/rpc/server.h"
-#include "roles/log/service/release_guard.h"
 #include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::log {
@@ -20,7 +19,6 @@ class AccessGuard {
               const LogStateMachine& state_machine);
 
  private:
-  ReleaseGuard releases_;
   std::jthread revocation_thread_;
 };
 

@@ -158,7 +158,7 @@ TEST_F(AccessGuardTest, RevocationEndsOpenConnectionsAndPrecedesRecovery) {
   EXPECT_OK(call_log(open_context("hot-0").credentials, log_methods::kDescribe));
 }
 
-// Processes before release 0.3.0, which offer no feature level in the handshake.
+// Processes of earlier releases, imitated by their handshake. Those before 0.3.0 offer no level.
 class OlderReleaseTest : public AccessGuardTest {
  protected:
   OlderReleaseTest() { set_level(kPreviousFeatureLevel); }
@@ -166,6 +166,14 @@ class OlderReleaseTest : public AccessGuardTest {
   static rpc::Credentials omit_level(rpc::Credentials credentials) {
     SSL_CTX_set_alpn_protos(credentials->tls_context->native_handle(), nullptr, 0);
     SSL_CTX_set_alpn_select_cb(credentials->tls_context->native_handle(), nullptr, nullptr);
+    return credentials;
+  }
+
+  static rpc::Credentials offer_level(rpc::Credentials credentials, std::uint32_t level) {
+    const std::string protocols = fmt::format("\x09kestrel/{}", level);
+    SSL_CTX_set_alpn_protos(credentials->tls_context->native_handle(),
+                            reinterpret_cast<const unsigned char*>(protocols.data()),
+                            protocols.size());
     return credentials;
   }
 
@@ -204,22 +212,26 @@ class OlderReleaseTest : public AccessGuardTest {
     EXPECT_FALSE(status.refused_nodes(0).is_ready());
   }
 
-  const rpc::Credentials gateway_credentials = omit_level(open_context("gateway-0").credentials);
+  const rpc::Credentials gateway_credentials =
+      offer_level(open_context("gateway-0").credentials, kPreviousFeatureLevel);
   const rpc::Credentials operator_credentials =
-      omit_level(config::open_cluster_context(config_path)->credentials);
+      offer_level(config::open_cluster_context(config_path)->credentials, kPreviousFeatureLevel);
   rpc::Channel gateway{loop, gateway_credentials, address};
 };
 
-TEST_F(OlderReleaseTest, FirstReleaseIsRefusedBeforeTheLevelRises) {
-  EXPECT_EQ(send_delete(gateway_credentials).code(), StatusCode::kUnavailable);
-  expect_refused_gateway(send_heartbeat(0));
-  expect_refusal(send_delete(gateway_credentials));
-  expect_refusal(send_delete(operator_credentials));
-  expect_refusal(call_log(gateway_credentials, log_methods::kConfirm));
-  expect_refusal(call_log(gateway_credentials, log_methods::kGetManifest));
-  expect_refusal(call_log(gateway_credentials, log_methods::kGetStatus));
-  expect_refusal(call_log(gateway_credentials, log_methods::kReadRecords));
-  expect_refusal(call_log(gateway_credentials, log_methods::kGetStatePage));
+TEST_F(OlderReleaseTest, ReleasesBeforeThePreviousOneAreRefusedBeforeTheLevelRises) {
+  expect_refused_gateway(send_heartbeat(kPreviousFeatureLevel - 1));
+  expect_refusal(send_delete(omit_level(config::open_cluster_context(config_path)->credentials)));
+  for (const rpc::Credentials& credentials :
+       {omit_level(open_context("gateway-0").credentials),
+        offer_level(open_context("gateway-0").credentials, kPreviousFeatureLevel - 1)}) {
+    expect_refusal(send_delete(credentials));
+    expect_refusal(call_log(credentials, log_methods::kConfirm));
+    expect_refusal(call_log(credentials, log_methods::kGetManifest));
+    expect_refusal(call_log(credentials, log_methods::kGetStatus));
+    expect_refusal(call_log(credentials, log_methods::kReadRecords));
+    expect_refusal(call_log(credentials, log_methods::kGetStatePage));
+  }
 }
 
 TEST_F(OlderReleaseTest, PreviousReleaseIsAcceptedUntilTheLevelRises) {
@@ -247,10 +259,12 @@ TEST_F(OlderReleaseTest, PreviousReleaseIsAcceptedUntilTheLevelRises) {
 }
 
 TEST_F(OlderReleaseTest, ClientSendsNothingToAnOlderServerOnceTheLevelHasRisen) {
-  rpc::Server server({&loop}, omit_level(open_context("log-0").credentials));
+  rpc::Server server({&loop}, open_context("log-0").credentials);
   server.add_handler(log_methods::kDescribe,
                      [](const auto&, const auto& respond) { respond(pb::ReplicaDescription()); });
-  const rpc::Credentials credentials = open_context("hot-0").credentials;
+  // The handshake agrees on the lower of both levels.
+  const rpc::Credentials credentials =
+      offer_level(open_context("hot-0").credentials, kPreviousFeatureLevel);
   rpc::Channel channel(loop, credentials,
                        fmt::format("127.0.0.1:{}", *server.listen("127.0.0.1:0")));
   const auto call_describe = [&] {
