@@ -3,7 +3,6 @@
 import json
 import re
 import shutil
-import time
 from pathlib import Path
 
 import pytest
@@ -12,7 +11,6 @@ from tests.harness.images import get_hit_ids, make_image
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.processes import run_command
 from tests.harness.rpc import FEATURE_LEVEL
-from tests.integration.test_health import wait_for_problem
 from tests.upgrade.stored_cluster import (
     assert_catalog,
     assert_idempotency_keys,
@@ -23,7 +21,7 @@ from tests.upgrade.stored_cluster import (
 SETTINGS = {"handoff.age_days": 20_000}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def recorded(request, tmp_path):
     archive_path = Path(__file__).parents[1] / f"data/cluster-{request.param}.tar.xz"
     run_command("tar", "--extract", "--file", archive_path, "--directory", tmp_path)
@@ -71,22 +69,3 @@ def test_stored_backup_restores(recorded, tmp_path):
     cluster.run_cli("restore", "--input", tmp_path / "backup")
     with cluster:
         assert_catalog_through_builds(cluster, recorded)
-
-
-@pytest.mark.parametrize("recorded", ["0.2.0"], indirect=True)
-def test_builds_wait_until_no_node_of_an_older_format_can_run(recorded, tmp_path):
-    config_path = tmp_path / "cluster/cluster.toml"
-    config = config_path.read_text()
-    # The feature level stays at 1 until hot-1 has reported its release.
-    config_path.write_text(re.sub(r"\[nodes\.hot-1\][^[]*", "", config))
-    with LocalCluster(config_path.parent, SETTINGS) as cluster:
-        cluster.gateway.call_endpoint("POST", "/v1/admin/rebuild", {})
-        wait_for_problem(cluster, "rebuild", "blocked at feature_level=1")
-        time.sleep(2)
-        assert "starting build" not in cluster.get_log_path("builder-0").read_text()
-        cluster.stop_cluster()
-        config_path.write_text(config)
-        cluster.start_cluster()
-        cluster.gateway.wait_for_builds()
-        assert "starting build" in cluster.get_log_path("builder-0").read_text()
-        assert_catalog(cluster.gateway, recorded)

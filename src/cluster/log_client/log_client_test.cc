@@ -30,7 +30,7 @@ class FakeReplica {
     });
     add_method(log_methods::kConfirm, [this](auto&, auto& response) {
       response.set_commit_position(position);
-      response.set_feature_level(kPreviousFeatureLevel);
+      response.set_feature_level(1);
       response.set_log_time_ms(time_ms);
     });
     add_method(log_methods::kAppend, [this](auto& request, auto& response) {

@@ -118,11 +118,8 @@ class Builder {
     std::erase_if(started_attempt_ids_, has_ended);
     for (Worker& worker : workers_) worker.is_cancelled = has_ended(worker.attempt_id);
     queued_tasks_.clear();
-    // A controller of an earlier release assigns builds regardless.
-    const bool may_build = manifest::may_build_segments(state_.manifest->feature_level());
     for (const pb::Job& job : state_.manifest->jobs()) {
       for (const pb::Task& task : job.tasks()) {
-        if (task.has_build() && !may_build) continue;
         if (task.attempt_id() != 0 && task.builder() == context_.node.name &&
             task.builder_incarnation() == reporter_.get_incarnation() &&
             !started_attempt_ids_.contains(task.attempt_id())) {

@@ -90,10 +90,7 @@ std::string describe_awaited_upgrade(const ClusterView& view, const pb::Manifest
                          manifest::get_job_kind_name(job.kind()), job.id(), node->name());
     }
   }
-  if (manifest::may_build_segments(manifest.feature_level())) return "";
-  return fmt::format(
-      "{} job_id={} is blocked at feature_level={}; upgrade every node, and remove dead ones",
-      manifest::get_job_kind_name(job.kind()), job.id(), manifest.feature_level());
+  return "";
 }
 
 // A job of the partition, a snapshot without the handed-off rows, or a move comes first.

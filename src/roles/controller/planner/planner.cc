@@ -9,19 +9,6 @@
 #include "roles/controller/planner/replica_unloading.h"
 
 namespace kestrel::planner {
-namespace {
-
-// A node rejects a delta of a message field that it does not know, so log replicas of two releases
-// would diverge.
-void clear_unsupported_fields(pb::Manifest& next) {
-  if (manifest::get_min_peer_level(next.feature_level()) >= manifest::kPoolSizesLevel) return;
-  pb::MemoryCapacity& capacity = *next.mutable_memory_capacity();
-  capacity.clear_hot_memory();
-  capacity.clear_cold_memory();
-  capacity.clear_cold_disk();
-}
-
-}  // namespace
 
 bool Planner::may_control(const pb::Manifest& manifest) const {
   const std::string& active = manifest.controller();
@@ -82,7 +69,6 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
   task_assigner_.assign_tasks(view, next);
   manifest::erase_matching(*next.mutable_pins(),
                            [&](const pb::Pin& pin) { return pin.expires_at_ms() < log.time_ms; });
-  clear_unsupported_fields(next);
 
   if (next.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
   return next;

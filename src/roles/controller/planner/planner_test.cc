@@ -536,16 +536,5 @@ TEST_F(PlannerTest, SmallHotTierMakesRoomForTheLargestUpload) {
   EXPECT_GE(current.upload_limit(), log.uploaded_image_count + 1000);
 }
 
-TEST_F(PlannerTest, PoolSizesWaitForTheirFeatureLevel) {
-  run_for_seconds(5);
-  for (const std::uint32_t level : {1, 2}) {
-    current.set_feature_level(level);
-    run_for_seconds(1);
-    const pb::MemoryCapacity& capacity = current.memory_capacity();
-    EXPECT_EQ(capacity.has_hot_memory() + capacity.has_cold_memory() + capacity.has_cold_disk(),
-              level == 2 ? 3 : 0);
-  }
-}
-
 }  // namespace
 }  // namespace kestrel::planner
