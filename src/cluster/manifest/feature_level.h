@@ -18,21 +18,19 @@ namespace kestrel::manifest {
 using kestrel::kFeatureLevel;
 
 // The level that each change needs.
-inline constexpr std::uint32_t kTimeJumpLevel = 1;     // A jump of log time does not age keys.
-inline constexpr std::uint32_t kDeltaLevel = 1;        // Manifest updates are deltas.
-inline constexpr std::uint32_t kJoinLevel = 1;         // A routing node may repeat a child.
-inline constexpr std::uint32_t kKeyOwnerLevel = 2;     // Idempotency keys belong to an API key.
-inline constexpr std::uint32_t kImportLevel = 2;       // Reserved positions, and imported writes.
-inline constexpr std::uint32_t kVersionLevel = 2;      // Writes may have versions.
-inline constexpr std::uint32_t kPoolSizesLevel = 2;    // MemoryCapacity has PoolSizes.
-inline constexpr std::uint32_t kIndexFormatLevel = 2;  // Nodes read the current index formats.
+inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
+inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
+inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
+inline constexpr std::uint32_t kKeyOwnerLevel = 2;  // Idempotency keys belong to an API key.
+inline constexpr std::uint32_t kImportLevel = 2;    // Reserved positions, and imported writes.
+inline constexpr std::uint32_t kVersionLevel = 2;   // Writes may have versions.
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kImportSplitLevel = 3;  // An import's build may split its partition.
 inline constexpr std::uint32_t kJobRestartLevel = 3;   // Tasks have needs_job_restart.
 inline constexpr std::uint32_t kRecordTermLevel = 3;   // Records have a term.
-// A retry finds the write of a revoked API key.
-inline constexpr std::uint32_t kKeyRotationLevel = 3;
+// Only at this level, a retry finds the write of a revoked API key.
+inline constexpr std::uint32_t kRevokedKeyLevel = 3;
 // No log leader removes a voter from a sealed configuration.
 inline constexpr std::uint32_t kSealedConfigurationLevel = 3;
 inline constexpr std::uint32_t kCommitMarkerLevel = 3;  // Log replicas use the commit marker.
@@ -40,16 +38,15 @@ inline constexpr std::uint32_t kCommitMarkerLevel = 3;  // Log replicas use the 
 inline constexpr std::uint32_t kRemovalVersionLevel = 3;
 // An idempotency key is stored with AppendIdentity.request_fingerprint.
 inline constexpr std::uint32_t kRequestFingerprintLevel = 3;
+inline constexpr std::uint32_t kKeyRotationLevel = 4;  // An API key may have several secrets.
+// A late deletion is judged by image, and scans a merchant's images instead of keeping products.
+inline constexpr std::uint32_t kMerchantScanLevel = 4;
+inline constexpr std::uint32_t kOrderedMarkerLevel = 4;  // Commit markers have ordered keys.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.
 constexpr std::uint32_t get_min_peer_level(std::uint32_t feature_level) {
   return feature_level < kPreviousFeatureLevel ? kFeatureLevel : feature_level;
-}
-
-// False while the cluster admits nodes that cannot load the index files of this release.
-constexpr bool may_build_segments(std::uint32_t feature_level) {
-  return get_min_peer_level(feature_level) >= kIndexFormatLevel;
 }
 
 // Returns kFailedPrecondition, which names the feature, if `feature_level` is below

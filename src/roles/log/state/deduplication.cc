@@ -96,7 +96,7 @@ std::optional<pb::AppendResponse> KeyTable::find_response(
 
 std::optional<pb::AppendResponse> KeyTable::find_revoked_response(
     const pb::AppendIdentity& identity, const pb::Manifest& manifest) const {
-  if (manifest.feature_level() < manifest::kKeyRotationLevel) return std::nullopt;
+  if (manifest.feature_level() < manifest::kRevokedKeyLevel) return std::nullopt;
   const Hash128 hash = load_key(identity, 0);
   std::optional<pb::AppendResponse> latest;
   for (const auto& generation : generations_) {
