@@ -5,7 +5,6 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "cluster/routing/centroid.h"
 #include "cluster/routing/training.h"
 #include "tools/synthetic/embedding.h"
 
@@ -75,24 +74,33 @@ Dataset make_reference_dataset(const DatasetOptions& options) {
           make_queries(options.row_count, options, [](const Vector&) { return true; })};
 }
 
+Result<DensePartition> DensePartition::create(std::uint64_t corpus_row_count,
+                                              const DatasetOptions& options) {
+  DensePartition partition;
+  ASSIGN_OR_RETURN(partition.centroids_, train_centroids(corpus_row_count, options));
+  return partition;
+}
+
+bool DensePartition::contains_vector(const Vector& vector, std::int32_t max_gap) const {
+  const FixedPointVector point = routing::convert_to_fixed_point(encode_half_vector(vector));
+  const std::int32_t bound = routing::compute_squared_distance(point, centroids_[0]) - max_gap;
+  return std::ranges::all_of(centroids_, [&](const FixedPointVector& centroid) {
+    return routing::compute_squared_distance(point, centroid) >= bound;
+  });
+}
+
 Result<Dataset> make_dense_partition(std::uint64_t corpus_row_count,
                                      const DatasetOptions& options) {
-  ASSIGN_OR_RETURN(const auto centroids, train_centroids(corpus_row_count, options));
-  const auto is_within_gap = [&](const Vector& vector, std::int32_t max_gap) {
-    const FixedPointVector point = routing::convert_to_fixed_point(encode_half_vector(vector));
-    const std::int32_t bound = routing::compute_squared_distance(point, centroids[0]) - max_gap;
-    return std::ranges::all_of(centroids, [&](const FixedPointVector& centroid) {
-      return routing::compute_squared_distance(point, centroid) >= bound;
-    });
-  };
+  ASSIGN_OR_RETURN(const auto partition, DensePartition::create(corpus_row_count, options));
   std::vector<std::vector<ImageId>> ids_by_thread(options.thread_count);
   run_in_parallel(options.thread_count, corpus_row_count, 1 << 20,
                   [&](ImageId begin, ImageId end, auto thread) {
                     for (ImageId first = begin; first < end;
                          first += synthetic::kImagesPerProduct) {
-                      if (!is_within_gap(synthetic::embed_image(first), kMaxPhotoGap)) continue;
+                      if (!partition.contains_vector(synthetic::embed_image(first), kMaxPhotoGap))
+                        continue;
                       for (ImageId id = first; id < first + synthetic::kImagesPerProduct; ++id) {
-                        if (is_within_gap(synthetic::embed_image(id), 0))
+                        if (partition.contains_vector(synthetic::embed_image(id)))
                           ids_by_thread[thread].push_back(id);
                       }
                     }
@@ -101,8 +109,9 @@ Result<Dataset> make_dense_partition(std::uint64_t corpus_row_count,
   for (const auto& ids : ids_by_thread) image_ids.insert(image_ids.end(), ids.begin(), ids.end());
   std::ranges::sort(image_ids);
   return Dataset{make_rows(image_ids, options.thread_count),
-                 make_queries(corpus_row_count, options,
-                              [&](const Vector& query) { return is_within_gap(query, 0); })};
+                 make_queries(corpus_row_count, options, [&](const Vector& query) {
+                   return partition.contains_vector(query);
+                 })};
 }
 
 }  // namespace kestrel::dataset

@@ -1,11 +1,28 @@
 // The synthetic corpus, whole or as one partition of a larger corpus.
 #pragma once
 
+#include "cluster/routing/centroid.h"
 #include "dataset/dataset.h"
 
 namespace kestrel::dataset {
 
 Dataset make_reference_dataset(const DatasetOptions& options);
+
+// The partition of make_dense_partition, without its rows.
+class DensePartition {
+ public:
+  static Result<DensePartition> create(std::uint64_t corpus_row_count,
+                                       const DatasetOptions& options);
+
+  // True if this partition's squared centroid distance exceeds no other one by over `max_gap`, in
+  // squared fixed-point units.
+  bool contains_vector(const Vector& vector, std::int32_t max_gap = 0) const;
+  // Of all partitions of the corpus.
+  std::span<const routing::FixedPointVector> get_centroids() const { return centroids_; }
+
+ private:
+  std::vector<routing::FixedPointVector> centroids_;
+};
 
 // Divides `corpus_row_count` images into k-means partitions of about options.row_count rows, and
 // returns the partition of median size, with the queries that it is the nearest partition of.
