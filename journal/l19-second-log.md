@@ -42,7 +42,8 @@ writable `state` directory, and the configuration of `kestrel init` 0.4.0.
 A new cluster whose creation took over 10 s logged that it was "not known to be new", and blamed the store.
 Only a replica whose check has not succeeded does so now. Test: `RecoveryReportTest`.
 
-**Open, impossible.** The reset configuration directory: `KnownIssueResetConfigurationDirectoryCreatesALog`. Proof: in run 1,
+**Judged impossible in 0.4.0, and since fixed** ([k2-log-permit](k2-log-permit.md), which also replaces the
+creation record and the prefix). The reset configuration directory: `KnownIssueResetConfigurationDirectoryCreatesALog`. Proof: in run 1,
 an operator copies the files of `kestrel init` to new machines and starts the nodes, which must create a log without a
 further command, as the deployment guide has always said. In run 2, the same files were used before, and the machines
 start with their original images and without any volume. Every file that any node can read is equal in both runs, the

@@ -21,8 +21,14 @@ class ServedCluster(Cluster):
                     address, data_directory = self.provision_node(name, role)
                     options.append(f"--node={name}={role}@{address},{data_directory}")
             run_command(self.binary, "init", "--directory", self.directory, *options)
+            self.bootstrap_cluster()
         self.start_nodes(*self.nodes)
         self.wait_until_ready()
+
+    def bootstrap_cluster(self) -> None:
+        # Releases up to 0.4.0 lack the command, and need no permit.
+        if "bootstrap" in run_command(self.binary, "--help"):
+            self.run_cli("bootstrap")
 
     def start_nodes(self, *names: str) -> None:
         super().start_nodes(*names)

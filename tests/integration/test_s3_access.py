@@ -6,7 +6,6 @@ import ssl
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -17,6 +16,7 @@ from tests.harness.minio import BUCKET
 from tests.harness.polling import wait_until
 from tests.harness.processes import run_command
 from tests.harness.s3_proxy import CONNECTION_RESET, S3Proxy
+from tests.harness.served_cluster import ServedCluster
 from tests.integration.scenarios import fill_tiers
 
 IMAGES = make_images(range(200))
@@ -217,25 +217,27 @@ def test_each_connection_verifies_the_certificate_and_uses_http_1(source, minio,
 
 def test_first_start_names_the_store_error_and_takes_a_corrected_key(minio, tmp_path):
     key_path = tmp_path / "s3.key"
-    key_path.write_text("tester:incorrect")
     settings = minio.get_settings()
-    cluster = LocalCluster(tmp_path / "cluster", settings | {"store.credentials_file": key_path})
-    log_path = cluster.get_log_path("log-0")
+    correct_key = settings["store.credentials_file"].read_text()
 
-    def correct_key():
-        try:
-            wait_until(
-                lambda: log_path.exists() and "SignatureDoesNotMatch" in log_path.read_text(),
-                "the store error in the log",
-            )
+    class WrongKeyCluster(ServedCluster):
+        def bootstrap_cluster(self):
+            key_path.write_text("tester:incorrect")
             with pytest.raises(RuntimeError, match="SignatureDoesNotMatch"):
-                cluster.run_cli("status")
-        finally:
-            key_path.write_text(settings["store.credentials_file"].read_text())
+                super().bootstrap_cluster()
+            key_path.write_text(correct_key)
+            super().bootstrap_cluster()
+            key_path.write_text("tester:incorrect")
 
-    with ThreadPoolExecutor() as executor:
-        correction = executor.submit(correct_key)
-        with cluster:
-            correction.result()
-            fill_tiers(cluster, IMAGES, [])
-            assert cluster.gateway.count_images() == (0, 200)
+        def wait_until_ready(self):
+            log_path = self.get_log_path("log-0")
+            wait_until(lambda: "SignatureDoesNotMatch" in log_path.read_text(), "the store error")
+            with pytest.raises(RuntimeError, match="SignatureDoesNotMatch"):
+                self.run_cli("status")
+            key_path.write_text(correct_key)
+            super().wait_until_ready()
+
+    settings["store.credentials_file"] = key_path
+    with WrongKeyCluster(tmp_path / "cluster", settings) as cluster:
+        fill_tiers(cluster, IMAGES, [])
+        assert cluster.gateway.count_images() == (0, 200)

@@ -1,8 +1,9 @@
 // Log nodes in one process, with real sockets, files and a directory store.
 #pragma once
 
-#include "cluster/config/creation_record.h"
+#include "base/secrets.h"
 #include "cluster/log_client/log_client.h"
+#include "cluster/ownership/log_permit.h"
 #include "roles/log/log_node.h"
 #include "support/log_writes.h"
 #include "support/replica_cluster.h"
@@ -14,11 +15,11 @@ class LogCluster {
  public:
   LogCluster() {
     context.credentials = reservations_.options.credentials;
-    context.cluster.cluster_id = config::generate_cluster_id();
-    context.cluster.directory = config_directory_.get_path();
+    context.cluster.cluster_id = generate_random_token(16);
     context.store = std::make_shared<ownership::OwnedStore>(
         store::open_object_store({.url = get_store_directory()}).value(),
         context.cluster.cluster_id);
+    KESTREL_CHECK(ownership::issue_log_permit(*context.store).ok(), "cannot write the permit");
     context.cluster.admin_key_sha256 = std::string(64, 'a');
     context.cluster.settings.log_min_free_mb = 0;
     for (int index = 0; index < 3; ++index) {
@@ -84,7 +85,6 @@ class LogCluster {
 
  private:
   replica::ReplicaCluster reservations_;  // Provides ports and directories; never started.
-  TemporaryDirectory config_directory_;
   TemporaryDirectory store_directory_;
   std::array<std::unique_ptr<log::LogNode>, 4> nodes_;
   std::optional<log_client::LogClient> client_;

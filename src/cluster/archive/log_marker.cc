@@ -27,8 +27,9 @@ Result<bool> match_log_marker(store::ObjectStore& store, std::int64_t log_id, bo
   if (!is_open) return true;
 
   ASSIGN_OR_RETURN(const bool has_backup, has_object(store, kRestoreMarkerKey));
+  ASSIGN_OR_RETURN(const bool has_permit, has_object(store, kLogPermitKey));
   ASSIGN_OR_RETURN(const bool has_opened, has_object(store, kCreationMarkerKey));
-  if (has_backup && !has_opened) return false;
+  if ((has_backup || has_permit) && !has_opened) return false;
   if (!is_upgraded_log) {
     ASSIGN_OR_RETURN(const bool has_owner, has_object(store, kOwnerMarkerKey));
     ASSIGN_OR_RETURN(const bool has_origin, has_object(store, kOriginMarkerKey));

@@ -10,6 +10,8 @@ namespace kestrel::archive {
 inline constexpr const char* kOwnerMarkerKey = "log/owner";
 // A backup's descriptor. Written last, so a backup without it is incomplete.
 inline constexpr const char* kBackupDescriptorKey = "backup";
+// Holds the time in ms until which empty replicas may create a log; see ownership/log_permit.h.
+inline constexpr const char* kLogPermitKey = "log/permit";
 // Holds the cluster ID. Written before the log accepts its first write, so replicas that all lost
 // their disks do not start an empty cluster.
 inline constexpr const char* kCreationMarkerKey = "log/created";

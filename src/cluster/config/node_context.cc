@@ -1,7 +1,10 @@
 #include "cluster/config/node_context.h"
 
+#include <algorithm>
+
 #include "cluster/config/access_policy.h"
 #include "cluster/config/machine_checks.h"
+#include "cluster/ownership/log_permit.h"
 #include "io/rpc/host_lookup.h"
 
 namespace kestrel::config {
@@ -76,6 +79,15 @@ Result<NodeContext> open_node_context(const Path& config_path, std::string_view 
   }
   RETURN_IF_ERROR(context.credentials->revocations.open_directory(node.data_directory / "revoked"));
   return NodeContext{std::move(context), std::move(node)};
+}
+
+Status bootstrap_cluster(const ClusterConfig& cluster) {
+  const auto node = std::ranges::find(cluster.nodes, Role::kLog, &NodeConfig::role);
+  if (node == cluster.nodes.end()) return absl::InvalidArgumentError("the cluster has no log node");
+  ClusterContext context{.cluster = cluster};
+  RETURN_IF_ERROR(
+      open_store(node->settings, store::kLongRetryTimeout, OwnedStore::Writes::kRequired, context));
+  return ownership::issue_log_permit(*context.store);
 }
 
 }  // namespace kestrel::config

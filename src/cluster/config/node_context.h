@@ -33,4 +33,8 @@ Result<ClusterContext> open_context_with_store(const Path& config_path);
 // Also creates the node's data directory.
 Result<NodeContext> open_node_context(const Path& config_path, std::string_view node_name);
 
+// Calls ownership::issue_log_permit with the store settings of the first log node, because only
+// that role's credentials may write under log/. Needs no certificate.
+Status bootstrap_cluster(const ClusterConfig& cluster);
+
 }  // namespace kestrel::config

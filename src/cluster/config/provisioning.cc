@@ -13,7 +13,6 @@
 #include "base/secrets.h"
 #include "cluster/config/access_policy.h"
 #include "cluster/config/config_document.h"
-#include "cluster/config/creation_record.h"
 #include "cluster/config/machine_checks.h"
 #include "io/rpc/address.h"
 
@@ -232,7 +231,7 @@ Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& 
   }
   const std::string admin_key = generate_random_token(32);
   toml::table document{{"version", kConfigVersion},
-                       {"cluster_id", generate_cluster_id()},
+                       {"cluster_id", generate_random_token(16)},
                        {"admin_key_sha256", absl::BytesToHexString(compute_sha256(admin_key))},
                        {"initial_log_members", log_members}};
   ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, change, config_path));

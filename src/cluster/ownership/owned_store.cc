@@ -38,7 +38,7 @@ std::string replace_unprintable_bytes(std::string text) {
   return text;
 }
 
-Result<std::optional<std::string>> read_marker(store::ObjectStore& store, const char* key) {
+Result<std::optional<std::string>> read_marker_text(store::ObjectStore& store, const char* key) {
   const Result<std::string> text = store.get_object(key);
   if (text.ok()) return std::string(absl::StripAsciiWhitespace(*text));
   if (absl::IsNotFound(text.status())) return std::nullopt;
@@ -47,14 +47,14 @@ Result<std::optional<std::string>> read_marker(store::ObjectStore& store, const 
 
 // The creation marker comes first, because stores of release 0.1.0 have no other.
 Result<std::optional<std::string>> read_owner(store::ObjectStore& store) {
-  ASSIGN_OR_RETURN(auto owner, read_marker(store, archive::kCreationMarkerKey));
+  ASSIGN_OR_RETURN(auto owner, read_marker_text(store, archive::kCreationMarkerKey));
   if (owner) return owner;
-  return read_marker(store, archive::kOwnerMarkerKey);
+  return read_marker_text(store, archive::kOwnerMarkerKey);
 }
 
 // Objects without an owner belong to a backup, or to a cluster whose marker was lost.
 Status check_store_is_unused(store::ObjectStore& store) {
-  ASSIGN_OR_RETURN(const auto backup, read_marker(store, archive::kBackupDescriptorKey));
+  ASSIGN_OR_RETURN(const auto backup, read_marker_text(store, archive::kBackupDescriptorKey));
   if (backup) {
     return make_error(StatusCode::kFailedPrecondition,
                       "url={} holds a backup; use an empty location", store.get_url());
@@ -112,8 +112,8 @@ Status OwnedStore::claim_store() {
     ASSIGN_OR_RETURN(std::optional<std::string> owner, read_owner(*store_));
     if (!owner) {
       // A restore by release 0.1.0 leaves objects and a restore marker, but no owner.
-      ASSIGN_OR_RETURN(const bool is_restored, has_restore_marker());
-      Status status = is_restored ? Status() : check_store_is_unused(*store_);
+      ASSIGN_OR_RETURN(const auto restore_marker, read_marker(archive::kRestoreMarkerKey));
+      Status status = restore_marker ? Status() : check_store_is_unused(*store_);
       if (status.ok()) status = check_store_is_not_managed(*store_);
       if (status.ok()) status = store_->create_object(archive::kOwnerMarkerKey, owner_);
       // A concurrent claim decides, whatever this one has seen.
@@ -141,14 +141,8 @@ Status OwnedStore::check_owner() {
   return status;
 }
 
-Result<bool> OwnedStore::has_creation_marker() {
-  ASSIGN_OR_RETURN(const auto marker, read_marker(*store_, archive::kCreationMarkerKey));
-  return marker.has_value();
-}
-
-Result<bool> OwnedStore::has_restore_marker() {
-  ASSIGN_OR_RETURN(const auto marker, read_marker(*store_, archive::kRestoreMarkerKey));
-  return marker.has_value();
+Result<std::optional<std::string>> OwnedStore::read_marker(const char* key) {
+  return read_marker_text(*store_, key);
 }
 
 void OwnedStore::record_outcome(Operation operation, const Status& status) {

@@ -33,10 +33,8 @@ class OwnedStore final : public store::ObjectStore {
   Status claim_store();
   // Reads the marker.
   Status check_owner();
-  // Whether any cluster's log has opened in this store. Needs no ownership.
-  Result<bool> has_creation_marker();
-  // Whether `kestrel restore` has begun. Needs no ownership, which release 0.1.0 did not record.
-  Result<bool> has_restore_marker();
+  // Returns the text of a small object, or nullopt if it does not exist. Needs no ownership.
+  Result<std::optional<std::string>> read_marker(const char* key);
 
   // Describes the current reason why operations fail, or returns "" if there is none.
   std::string get_current_error() const;

@@ -9,11 +9,11 @@
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
-#include "cluster/config/creation_record.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/manifest/update.h"
+#include "cluster/ownership/log_permit.h"
 
 namespace kestrel::log {
 namespace {
@@ -128,42 +128,29 @@ Status check_store_has_no_data(store::ObjectStore& store) {
   return {};
 }
 
-Result<bool> may_create_log(const config::ClusterContext& context) {
-  ASSIGN_OR_RETURN(const bool has_marker, context.store->has_creation_marker());
-  if (has_marker) {
-    RETURN_IF_ERROR(context.store->check_owner());
-    return false;
-  }
-  const Status status = config::check_first_start(context.cluster, context.store->get_url());
-  // With `kestrel restore`, the operator has asked for a new log.
-  if (status.ok() || context.store->has_restore_marker().value_or(false)) return true;
-  return status;
-}
-
-bool is_cluster_new(const config::ClusterContext& context) {
-  const Result<bool> is_new = may_create_log(context);
-  if (!is_new.ok()) spdlog::error("cannot start a new log: {}", get_message(is_new.status()));
-  return is_new.value_or(false);
-}
-
 }  // namespace
 
 std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context) {
-  return [context, result = std::make_shared<std::future<bool>>()] {
-    if (!result->valid()) *result = std::async(std::launch::async, is_cluster_new, context);
-    return result->wait_for(kMaxCreationCheckDelay) == std::future_status::ready && result->get();
+  return [store = context.store, result = std::make_shared<std::future<Result<bool>>>()] {
+    if (!result->valid()) {
+      *result =
+          std::async(std::launch::async, [store] { return ownership::may_create_log(*store); });
+    }
+    if (result->wait_for(kMaxCreationCheckDelay) != std::future_status::ready) return false;
+    const Result<bool> is_permitted = result->get();
+    if (!is_permitted.ok())
+      spdlog::error("cannot start a new log: {}", get_message(is_permitted.status()));
+    return is_permitted.value_or(false);
   };
 }
 
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
                       const CommandCommitter& commit,
                       const std::function<Status()>& prepare_chunk) {
-  // Only an empty log claims a store, so a cluster with data never adopts an empty mount point.
-  if (state_machine.get_summary().state.position == 0) {
-    RETURN_IF_ERROR(context.store->claim_store());
-  }
   // A stalled `kestrel restore` or a power loss can bring the restore marker back.
-  ASSIGN_OR_RETURN(const bool was_created, context.store->has_creation_marker());
+  ASSIGN_OR_RETURN(const auto creation_marker,
+                   context.store->read_marker(archive::kCreationMarkerKey));
+  const bool was_created = creation_marker.has_value();
   const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
   if (was_created || absl::IsNotFound(backup.status())) {
     // Records without a marker are those of a restore that an earlier leader finished.
@@ -184,6 +171,7 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
   RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
+  RETURN_IF_ERROR(context.store->delete_object(archive::kLogPermitKey));
   pb::LogCommand command;
   command.mutable_open_log();
   return commit_command(commit, command);

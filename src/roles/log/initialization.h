@@ -6,9 +6,8 @@
 
 namespace kestrel::log {
 
-// Returns a function that is true only if the store answers, no log has ever used it, and either
-// this is the cluster's first start or a backup awaits its replay. It logs errors, and is false
-// while a slow store has not answered, instead of blocking.
+// Returns a function that is true only if the store holds a valid permit, and no log has used it.
+// It logs errors, and is false while a slow store has not answered, instead of blocking.
 std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context);
 
 // Proposes a command and waits for the result of Replica::propose.

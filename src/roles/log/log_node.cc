@@ -7,7 +7,6 @@
 #include "base/progress_timer.h"
 #include "base/sleep.h"
 #include "cluster/archive/log_marker.h"
-#include "cluster/config/creation_record.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/proto/log_methods.h"
@@ -129,16 +128,10 @@ class RunningLogNode final : public LogNode {
       return;
     report_fatal_error(make_error(
         StatusCode::kFailedPrecondition,
-        "the object store at url={} belongs to another log than the one in data_dir={}: check that "
-        "both are mounted; after `kestrel restore`, start with empty data directories",
+        "the object store at url={} belongs to another log than the one in data_dir={}, or is an "
+        "outdated copy: check store.url, and that both are mounted; after `kestrel restore` or "
+        "`kestrel bootstrap`, start with empty data directories",
         context_.store->get_url(), context_.node.data_directory.string()));
-  }
-
-  // A failure does not stop a log that exists, whose configuration directory may be read-only.
-  void record_creation() {
-    const Status status = config::write_creation_record(context_.cluster);
-    if (!status.ok() && !std::exchange(has_reported_record_error_, true))
-      spdlog::warn("cannot record that this cluster has a log: {}", get_message(status));
   }
 
   // A backup may exceed the disks, so the records that are replayed from its chunks are trimmed.
@@ -155,12 +148,10 @@ class RunningLogNode final : public LogNode {
   // Returns true if more work is waiting.
   Result<bool> run_maintenance_step() {
     const replica::ReplicaStatus status = replica_->get_status();
-    if (state_machine_.get_summary().is_open) record_creation();
     check_log_marker(status);
     if (status.is_recovering || has_failed_) return false;
     if (state_machine_.get_summary().is_open) return archiver_->run_step(Clock::now());
     const auto commit = [this](std::string command) {
-      record_creation();  // Precedes the log's first record.
       return rpc::wait_for_result<std::string>(
           [&](auto done) { replica_->propose(std::move(command), done); });
     };
@@ -220,7 +211,6 @@ class RunningLogNode final : public LogNode {
   // The next two belong to check_log_marker.
   Deadline next_marker_check_at_;
   bool was_open_ = false;
-  bool has_reported_record_error_ = false;  // Belongs to record_creation.
   rpc::EventLoop replica_loop_;
   std::array<rpc::EventLoop, 2> network_loops_;
   rpc::EventLoop fan_out_loop_;

@@ -17,6 +17,7 @@ void write_backup(LogCluster& cluster, LogPosition record_count, LogPosition bac
       ASSERT_OK(store->delete_object(object.key));
     }
   }
+  ASSERT_OK(ownership::issue_log_permit(*store));
   pb::RecordList chunk;
   for (LogPosition position = 1; position <= record_count; ++position) {
     pb::Record& record = *chunk.add_records();

@@ -1,6 +1,5 @@
 // A start while the data volumes and the store are empty mount points.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/archive/log_marker.h"
 #include "cluster/archive/markers.h"
@@ -28,9 +27,8 @@ class SecondLogTest : public testing::Test, public LogCluster {
     }
   }
 
-  // Does what the refusal advises for a start without the cluster's data.
   void start_second_log() {
-    ASSERT_TRUE(fs::remove(config::get_creation_record_path(context.cluster)));
+    ASSERT_OK(ownership::issue_log_permit(*context.store));
     start_nodes();
   }
 
@@ -60,27 +58,40 @@ TEST_F(SecondLogTest, EmptyMountPointsCreateNoLog) {
   EXPECT_EQ(read_log(3), expected_records);
 }
 
-TEST_F(SecondLogTest, KnownIssueResetConfigurationDirectoryCreatesALog) {
-  fs::remove_all(config::get_creation_record_path(context.cluster).parent_path());
+TEST_F(SecondLogTest, OutdatedCopyWithAnExpiredPermitCreatesNoLog) {
+  const auto lifetime_ms = std::chrono::milliseconds(ownership::kLogPermitLifetime).count();
+  ASSERT_OK(ownership::issue_log_permit(*context.store, get_wall_time_ms() - lifetime_ms));
   start_nodes();
-  const bool has_log = get_client().confirm_commit(get_deadline()).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_log), "has_log");
+  EXPECT_FALSE(get_client().confirm_commit(make_deadline(std::chrono::seconds(2))).ok());
+  ASSERT_OK(ownership::issue_log_permit(*context.store));
+  EXPECT_OK(get_client().confirm_commit(get_deadline()));
 }
 
-TEST_F(SecondLogTest, RestorePermitsIt) {
-  const auto is_cluster_new = make_cluster_creation_check(context);
-  ASSERT_OK(context.store->claim_store());
-  EXPECT_FALSE(is_cluster_new());
-  ASSERT_OK(archive::write_descriptor(*context.store, archive::kRestoreMarkerKey, {}));
-  EXPECT_TRUE(wait_until(is_cluster_new));
+TEST_F(SecondLogTest, OutdatedCopyWithAValidPermitCreatesNoLogBesideAReplicaOfTheFirst) {
+  mount_volume(2);
+  start_second_log();
+  EXPECT_FALSE(get_client().confirm_commit(make_deadline(std::chrono::seconds(2))).ok());
+  EXPECT_TRUE(absl::IsNotFound(context.store->get_object(archive::kCreationMarkerKey).status()));
 }
 
-TEST_F(SecondLogTest, ExistingLogWritesAMissingCreationRecord) {
-  const Path path = config::get_creation_record_path(context.cluster);
-  ASSERT_TRUE(fs::remove(path));
-  for (int volume = 0; volume <= kStoreVolume; ++volume) mount_volume(volume);
-  start_nodes();
-  EXPECT_TRUE(wait_until([&] { return fs::exists(path); }));
+TEST_F(SecondLogTest, OpenLogRefusesACopyFromBeforeItsFirstStart) {
+  ASSERT_OK(ownership::issue_log_permit(*context.store));
+  ASSERT_OK(archive::claim_origin(*context.store, {}));
+  EXPECT_FALSE(archive::match_log_marker(*context.store, /*log_id=*/1, /*is_open=*/true).value());
+}
+
+TEST_F(SecondLogTest, StoreOfTheFirstLogHoldsNoPermitAndAcceptsNone) {
+  mount_volume(kStoreVolume);
+  ownership::OwnedStore& store = *context.store;
+  EXPECT_TRUE(absl::IsNotFound(store.get_object(archive::kLogPermitKey).status()));
+  // A stalled command can write a permit after the log has opened.
+  ASSERT_OK(store.put_object(archive::kLogPermitKey, std::to_string(INT64_MAX)));
+  for (const bool has_creation_marker : {true, false}) {
+    if (!has_creation_marker) fs::remove(get_store_directory() / archive::kCreationMarkerKey);
+    EXPECT_THAT(get_message(ownership::issue_log_permit(store)),
+                testing::HasSubstr("already held"));
+    EXPECT_FALSE(ownership::may_create_log(store).value());
+  }
 }
 
 TEST_F(SecondLogTest, ReplicaOfTheFirstLogIgnoresIt) {

@@ -12,6 +12,7 @@
 #include "cluster/log_client/log_client.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "cluster/ownership/log_permit.h"
 #include "cluster/row_file/row_set.h"
 #include "io/store/content_claim.h"
 #include "tools/backup/manifest_pin.h"
@@ -205,6 +206,8 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   RETURN_IF_ERROR(copy_objects(source, target, objects, {.check_target = claim_target}));
   RETURN_IF_ERROR(claim_target());
   RETURN_IF_ERROR(check_objects_exist(target, *descriptor));
+  // The log waits for the descriptor, so it cannot use the store before the permit is written.
+  RETURN_IF_ERROR(ownership::issue_log_permit(target));
   RETURN_IF_ERROR(archive::write_descriptor(target, archive::kRestoreMarkerKey, *descriptor));
   return descriptor;
 }

@@ -50,6 +50,13 @@ TEST_F(BackupTest, RestoredLogContinuesFromTheBackupPosition) {
   EXPECT_EQ(state.manifest->pins_size(), 0);
 }
 
+TEST_F(BackupTest, RestorePermitsTheLog) {
+  std::filesystem::remove_all(restored.get_store_directory() / "log");
+  restored.start_nodes();
+  ASSERT_OK(restore_backup(restored.context, *backup));
+  EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
+}
+
 TEST_F(BackupTest, BackupRemovesItsPin) {
   EXPECT_EQ(original.get_client().get_manifest(LogCluster::get_deadline())->manifest().pins_size(),
             0);

@@ -32,6 +32,7 @@ inline void set_action(CLI::App& command, std::function<Status()> action) {
 void add_backup_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_bench_worker_command(CLI::App& app);
+void add_bootstrap_command(CLI::App& app);
 void add_embed_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_import_command(CLI::App& app);

@@ -22,10 +22,12 @@ Status initialize_cluster(const InitOptions& options) {
       "Created cluster {0} in {1}.\n"
       "Copy {4} to each node's machine, and run there:\n"
       "  kestrel serve --config {2} --node NODE\n"
+      "Permit its first start once, unless you restore a backup into it:\n"
+      "  kestrel bootstrap --config {5}\n"
       "Keep {3}, tls/admin.key and tls/ca.key on the operator's machine.\n",
       cluster.cluster_id, cluster.directory.string(), config::kConfigFileName,
-      config::kAdminKeyFileName,
-      admin::format_node_files(cluster, config::kConfigFileName, "NODE"));
+      config::kAdminKeyFileName, admin::format_node_files(cluster, config::kConfigFileName, "NODE"),
+      (cluster.directory / config::kConfigFileName).string());
   return {};
 }
 

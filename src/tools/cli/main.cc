@@ -45,6 +45,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   add_local_command(app);
   add_init_command(app);
+  add_bootstrap_command(app);
   add_serve_command(app);
   add_backup_command(app);
   add_restore_command(app);

@@ -1,5 +1,6 @@
 #include "base/run_with_timeout.h"
 #include "cluster/log_client/log_client.h"
+#include "cluster/ownership/log_permit.h"
 #include "tools/admin/status_report.h"
 #include "tools/cli/command.h"
 
@@ -11,7 +12,7 @@ struct StatusArguments {
   bool is_json = false;
 };
 
-// A new log does not open without its object store.
+// A new log does not open without its object store and a permit.
 Status explain_log_outage(log_client::LogClient& client, const config::ClusterContext& context,
                           const Status& error) {
   const summary::LogSurvey survey = summary::survey_log(client, context.cluster);
@@ -19,7 +20,8 @@ Status explain_log_outage(log_client::LogClient& client, const config::ClusterCo
   const auto check_store = [cluster = context.cluster]() -> Status {
     ASSIGN_OR_RETURN(const auto store,
                      store::open_object_store(config::make_store_options(cluster.settings)));
-    return ownership::OwnedStore(store, cluster.cluster_id).check_owner();
+    ownership::OwnedStore owned_store(store, cluster.cluster_id);
+    return ownership::may_create_log(owned_store).status();
   };
   const Status store_status =
       run_with_timeout(std::chrono::seconds(10), check_store)

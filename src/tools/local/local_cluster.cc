@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/config/node_context.h"
 #include "cluster/config/provisioning.h"
 #include "io/rpc/server.h"
 #include "tools/local/supervisor.h"
@@ -15,6 +16,8 @@ namespace {
 using config::Role;
 
 constexpr int kPortCount = 100;
+// Exists from before a directory's configuration is written until its store holds the log permit.
+constexpr char kPendingBootstrapFileName[] = "bootstrap-pending";
 
 // How many nodes a role has, and the fraction of the machine that they may use together.
 struct RoleAllocation {
@@ -114,9 +117,16 @@ Status run_local_cluster(const LocalClusterOptions& options) {
   const Path config_path = std::filesystem::absolute(options.directory) / config::kConfigFileName;
   RETURN_IF_ERROR(create_directories_durably(config_path.parent_path()));
   ASSIGN_OR_RETURN(const File lock, lock_directory(options.directory));
-  ASSIGN_OR_RETURN(const config::ClusterConfig cluster, std::filesystem::exists(config_path)
-                                                            ? reopen_config(options, config_path)
-                                                            : create_config(options));
+  const bool is_new = !std::filesystem::exists(config_path);
+  const Path pending_path = config_path.parent_path() / kPendingBootstrapFileName;
+  if (is_new) RETURN_IF_ERROR(write_file_atomically(pending_path, ""));
+  ASSIGN_OR_RETURN(const config::ClusterConfig cluster,
+                   is_new ? create_config(options) : reopen_config(options, config_path));
+  if (std::filesystem::exists(pending_path)) {
+    RETURN_IF_ERROR(config::bootstrap_cluster(cluster));
+    std::filesystem::remove(pending_path);
+    RETURN_IF_ERROR(sync_directory(pending_path.parent_path()));
+  }
   if (!options.should_start) return {};
   RETURN_IF_ERROR(check_ports_are_free(cluster));
   fmt::print(stderr, "Starting {} nodes. API: http://{} Key: {}\n", cluster.nodes.size(),

@@ -29,6 +29,7 @@ class AccessGuardTest : public testing::Test {
                               index == 0 ? address : fmt::format("127.0.0.1:{}", index)});
     }
     cluster = config::create_cluster(directory.get_path(), change).value();
+    EXPECT_OK(config::bootstrap_cluster(cluster));
     start_log();
     operator_client.emplace(config::open_cluster_context(config_path).value());
     EXPECT_OK(operator_client->append(make_first_manifest_write(), {.deadline = get_deadline()}));
