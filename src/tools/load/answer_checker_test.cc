@@ -217,6 +217,13 @@ TEST_F(AnswerCheckerTest, RecallCountsMissedProductsWithEveryInstructionSet) {
   }
 }
 
+TEST_F(AnswerCheckerTest, BestMatchIsMissingOnlyWithoutTheFirstHit) {
+  answered.answer.hits.pop_back();
+  EXPECT_EQ(measure_recall(model, {&answered, 1}, 1).missing_best_match_count, 0);
+  answered.answer.hits.erase(answered.answer.hits.begin());
+  EXPECT_EQ(measure_recall(model, {&answered, 1}, 1).missing_best_match_count, 1);
+}
+
 TEST_F(AnswerCheckerTest, RecallCountsShortAnswer) {
   answered.answer.hits.resize(3);
   EXPECT_DOUBLE_EQ(measure_recall(model, {&answered, 1}, 1).mean, 0.3);

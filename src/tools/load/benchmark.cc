@@ -24,21 +24,22 @@ void add_recall(const CatalogModel& model, TrialResult& trial) {
     samples.insert(samples.end(), results.recall_samples.begin(), results.recall_samples.end());
   if (samples.empty()) return;
   const spdlog::stopwatch stopwatch;
-  const std::vector<double> recalls =
-      measure_sample_recalls(model, samples, std::thread::hardware_concurrency());
+  const std::vector<SampleQuality> qualities =
+      measure_sample_qualities(model, samples, std::thread::hardware_concurrency());
   spdlog::info("exact search: sample_count={} elapsed_s={:.1f}", samples.size(),
                stopwatch.elapsed().count());
-  std::span remaining_recalls = recalls;
+  std::span remaining = qualities;
   for (std::size_t index = 0; index < kSearchClasses.size(); ++index) {
     const std::size_t sample_count = trial.searches.classes[index].recall_samples.size();
     if (sample_count == 0) continue;
-    const RecallEstimate recall = summarize_recalls(remaining_recalls.first(sample_count));
-    remaining_recalls = remaining_recalls.subspan(sample_count);
+    const RecallEstimate recall = summarize_qualities(remaining.first(sample_count));
+    remaining = remaining.subspan(sample_count);
     pb::SearchClassReport& searches =
         trial.report.mutable_searches()->at(kSearchClasses[index].name);
     searches.set_recall(recall.mean);
     searches.set_recall_standard_error(recall.standard_error);
     searches.set_recall_samples(sample_count);
+    searches.set_missing_best_matches(recall.missing_best_match_count);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "base/parallel.h"
 #include "tools/load/score_filter.h"
@@ -20,6 +19,7 @@ constexpr float kNoScore = -2;
 constexpr float kRoundingMargin = 1e-5;
 
 constexpr float kTieTolerance = 1e-5;
+constexpr float kBestMatchTieTolerance = 1e-4;
 
 // The highest product scores of one sample, in descending order, up to its limit.
 using BestScores = std::vector<float>;
@@ -152,18 +152,19 @@ class CorpusScanner {
   std::array<std::uint64_t, 4> last_invisible_view_{};
 };
 
-double compute_recall(const BestScores& returned_scores, const BestScores& exact_scores) {
-  if (exact_scores.empty()) return 1;
+SampleQuality compute_quality(const BestScores& returned_scores, const BestScores& exact_scores) {
+  if (exact_scores.empty()) return {1, false};
   const double match_count = std::ranges::count_if(
       returned_scores, [&](float score) { return score >= exact_scores.back() - kTieTolerance; });
-  return match_count / exact_scores.size();
+  return {match_count / exact_scores.size(),
+          returned_scores.empty() || returned_scores[0] < exact_scores[0] - kBestMatchTieTolerance};
 }
 
 }  // namespace
 
-std::vector<double> measure_sample_recalls(const CatalogModel& model,
-                                           std::span<const AnsweredSearch> samples,
-                                           std::size_t thread_count) {
+std::vector<SampleQuality> measure_sample_qualities(const CatalogModel& model,
+                                                    std::span<const AnsweredSearch> samples,
+                                                    std::size_t thread_count) {
   std::vector<BestScores> returned_scores(samples.size());
   ProductId first_product_id = UINT64_MAX;
   for (std::size_t index = 0; index < samples.size(); ++index) {
@@ -182,24 +183,30 @@ std::vector<double> measure_sample_recalls(const CatalogModel& model,
                                                          first_product_id + end);
                   });
 
-  std::vector<double> recalls;
+  std::vector<SampleQuality> qualities;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     BestScores exact_scores;
     for (const CorpusScanner& scanner : scanners) {
       for (const float score : scanner.get_best_scores(index))
         add_score(samples[index], score, exact_scores);
     }
-    recalls.push_back(compute_recall(returned_scores[index], exact_scores));
+    qualities.push_back(compute_quality(returned_scores[index], exact_scores));
   }
-  return recalls;
+  return qualities;
 }
 
-RecallEstimate summarize_recalls(std::span<const double> recalls) {
-  const double count = recalls.size();
-  const double mean = std::reduce(recalls.begin(), recalls.end()) / count;
-  const double mean_square =
-      std::transform_reduce(recalls.begin(), recalls.end(), recalls.begin(), 0.0) / count;
-  return {mean, std::sqrt(std::max(0.0, mean_square - mean * mean) / count)};
+RecallEstimate summarize_qualities(std::span<const SampleQuality> qualities) {
+  const double count = qualities.size();
+  double sum = 0;
+  double square_sum = 0;
+  std::size_t missing_count = 0;
+  for (const SampleQuality& quality : qualities) {
+    sum += quality.recall;
+    square_sum += quality.recall * quality.recall;
+    missing_count += quality.is_best_match_missing ? 1 : 0;
+  }
+  const double mean = sum / count;
+  return {mean, std::sqrt(std::max(0.0, square_sum / count - mean * mean) / count), missing_count};
 }
 
 }  // namespace kestrel::load

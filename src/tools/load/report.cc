@@ -15,6 +15,8 @@ constexpr double kMaxColdP99Ms = 150;
 constexpr double kMaxRandomVectorP99Ms = 400;
 constexpr double kMinCompleteShare = 0.999;
 constexpr double kMinRecall = 0.95;
+// The best match must be missing from fewer than one in this many answers.
+constexpr std::uint32_t kAnswersPerMissingBestMatch = 100;
 // With fewer samples, the standard error of a small class exceeds its margin over kMinRecall.
 constexpr std::uint32_t kMinSmallClassSampleCount = 50;
 constexpr double kMaxUploadToSearchableP95Ms = 1000;
@@ -93,10 +95,15 @@ void check_class_limits(const SearchClass& search_class, pb::LoadReport& report)
     add_check(name + "_p99_ms", searches.p99_ms(), Bound::kMaximum,
               search_class.includes_cold ? kMaxColdP99Ms : kMaxHotP99Ms, report);
   }
-  if (searches.has_recall() &&
-      (!search_class.kind || searches.recall_samples() >= kMinSmallClassSampleCount)) {
-    add_check(name + "_recall", searches.recall(), Bound::kMinimum, kMinRecall, report);
-  }
+  const bool is_small_class = search_class.kind.has_value();
+  const std::uint32_t sample_count = searches.recall_samples();
+  if (sample_count < (is_small_class ? kMinSmallClassSampleCount : 1)) return;
+  add_check(name + "_recall", searches.recall(), Bound::kMinimum, kMinRecall, report);
+  // A single answer can be over 1% of a small class's samples, so such a class may have one more.
+  const std::uint32_t max_missing_count =
+      (sample_count - 1) / kAnswersPerMissingBestMatch + (is_small_class ? 1 : 0);
+  add_check(name + "_missing_best_matches", searches.missing_best_matches(), Bound::kMaximum,
+            max_missing_count, report);
 }
 
 std::string format_latencies(const pb::LoadReport& report) {
@@ -190,7 +197,7 @@ std::string format_table(const pb::LoadReport& report) {
                   format_latencies(report), format_totals(report));
   for (const pb::LimitCheck& check : report.checks()) {
     text +=
-        fmt::format("{}  {:<30}{:>10.5g} {} {:g}\n", check.passed() ? "pass" : "FAIL", check.name(),
+        fmt::format("{}  {:<36}{:>10.5g} {} {:g}\n", check.passed() ? "pass" : "FAIL", check.name(),
                     check.value(), check.is_minimum() ? ">=" : "<=", check.limit());
   }
   text += fmt::format("\n{}: {:.0f} complete searches/s for {:.0f} s\n",

@@ -18,6 +18,8 @@ pb::LoadReport make_report_at_limits() {
     searches.set_complete(999);
     searches.set_p99_ms(p99_ms);
     searches.set_recall(0.95);
+    searches.set_recall_samples(1000);
+    searches.set_missing_best_matches(9);
   }
   pb::WriteReport& writes = *report.mutable_writes();
   writes.set_scheduled(1000);
@@ -43,6 +45,8 @@ TEST(ReportTest, EachLimitFailsAlone) {
       {"all_p99_ms", [&] { get_class("all")->set_p99_ms(151); }},
       {"hot_recall", [&] { get_class("hot")->set_recall(0.949); }},
       {"all_recall", [&] { get_class("all")->set_recall(0); }},
+      {"hot_missing_best_matches", [&] { get_class("hot")->set_missing_best_matches(10); }},
+      {"all_missing_best_matches", [&] { get_class("all")->set_missing_best_matches(10); }},
       {"acknowledged_write_share", [&] { report.mutable_writes()->set_acknowledged(998); }},
       {"upload_to_searchable_p95_ms",
        [&] { report.mutable_writes()->mutable_upload_to_searchable()->set_p95_ms(1001); }},
@@ -56,6 +60,18 @@ TEST(ReportTest, EachLimitFailsAlone) {
     EXPECT_FALSE(report.passed());
     EXPECT_THAT(list_failed_checks(report), ElementsAre(name));
     EXPECT_THAT(format_table(report), testing::HasSubstr("FAIL  " + name));
+  }
+}
+
+TEST(ReportTest, SmallClassMayMissOneMoreBestMatch) {
+  pb::LoadReport report = make_report_at_limits();
+  pb::SearchClassReport searches = report.searches().at("hot");
+  searches.set_recall_samples(250);
+  for (const std::uint32_t missing_count : {3, 4}) {
+    searches.set_missing_best_matches(missing_count);
+    (*report.mutable_searches())["hot_no_match"] = searches;
+    check_limits(/*expects_handoff=*/false, report);
+    EXPECT_EQ(report.passed(), missing_count == 3);
   }
 }
 
