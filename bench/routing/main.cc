@@ -189,8 +189,7 @@ class Simulation : private query::Transport {
     response.set_applied_position(kPosition);
     for (const pb::SegmentTarget& target : request.targets()) {
       response.add_outcomes(pb::TARGET_OUTCOME_COMPLETE);
-      if (target.has_max_score() && hits.get_score_bound() > target.max_score() &&
-          hits.get_best_score() > target.max_match_score()) {
+      if (target.has_max_score() && hits.get_score_bound() > target.max_score()) {
         response.set_pruned_target_count(response.pruned_target_count() + 1);
         continue;
       }

@@ -181,8 +181,7 @@ class FakeSearchCluster : private Transport {
       response.add_outcomes(outcome);
       if (add_images) continue;
       if (target.has_max_score() &&
-          count_hits_above(target.max_score(), request, response) >= request.search().limit() &&
-          count_hits_above(target.max_match_score(), request, response) > 0) {
+          count_hits_above(target.max_score(), request, response) >= request.search().limit()) {
         response.set_pruned_target_count(response.pruned_target_count() + 1);
         continue;
       }

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "cluster/routing/cell_geometry.h"
+#include "cluster/routing/match_calibration.h"
 
 namespace kestrel::routing {
 namespace {
@@ -15,12 +16,16 @@ constexpr std::size_t kNeighborCount = 10;
 // Losses add up along a path, so a tree of 8 partitions loses under 1% whatever its shape is.
 constexpr double kLostNeighborSharePerBisection = 0.0025;
 constexpr double kMaxLostNeighborShare = 0.0075;
+// The best match may be missing from 1% of the answers, and the indexes need most of that.
+constexpr double kLostMatchFactor = 0.5;
 // The trend with density is measured between the sample and one in this many of its points. It
 // flattens, so only a part of it is extrapolated. journal/routing.md has the measurements.
 constexpr std::size_t kThinningFactor = 16;
 constexpr std::size_t kMinThinnedCount = 1024;
 constexpr double kExtrapolatedShare = 0.75;
 constexpr double kMinRatioShare = 0.8;
+// Rows within this share of the median distance to the last neighbor show one product.
+constexpr float kProductRadiusShare = 0.5F;
 
 // The nearest points at a positive distance, nearest first, as (squared distance, index).
 using Neighbors = std::vector<std::pair<std::int32_t, std::uint32_t>>;
@@ -113,6 +118,11 @@ void calibrate_node(std::span<const FixedPointVector> sample, std::uint64_t row_
   const auto median = measurements.begin() + kQueryCount / 2;
   std::ranges::nth_element(measurements, median, {}, &QueryMeasurement::hit_distance);
   node.set_sample_hit_distance(median->hit_distance);
+  // The best match of a query without a planted one is an ordinary neighbor.
+  node.set_match_ratio(std::max(
+      node.boundary_ratio(),
+      calibrate_match_ratio(sample, centroids, kProductRadiusShare * node.sample_hit_distance(),
+                            kLostMatchFactor * lost_share, thread_count)));
 
   if (sample.size() < kThinningFactor * kMinThinnedCount || row_count <= sample.size() ||
       alignment >= thinned_alignment) {

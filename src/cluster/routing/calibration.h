@@ -6,7 +6,7 @@
 
 namespace kestrel::routing {
 
-// Sets boundary_ratio, sample_hit_distance and min_ratio_share of `node`. `sample` is a uniform
+// Sets the ratios and sample_hit_distance of `node`. `sample` is a uniform
 // sample of `row_count` rows.
 void calibrate_node(std::span<const FixedPointVector> sample, std::uint64_t row_count,
                     std::span<const FixedPointVector> centroids, std::size_t thread_count,

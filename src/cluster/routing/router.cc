@@ -48,12 +48,14 @@ struct Separation {
   std::int32_t gap = 0;            // The largest along the path.
   float boundary_distance = 0;     // Likewise.
   float squared_hit_distance = 0;  // The sum along the path, as if boundaries were orthogonal.
+  float match_distance = 0;        // The largest along the path.
 
   // A joined child is as near as the nearest of its cells.
   void keep_lower(const Separation& other) {
     gap = std::min(gap, other.gap);
     boundary_distance = std::min(boundary_distance, other.boundary_distance);
     squared_hit_distance = std::min(squared_hit_distance, other.squared_hit_distance);
+    match_distance = std::min(match_distance, other.match_distance);
   }
 };
 
@@ -63,6 +65,11 @@ constexpr std::uint64_t kSortKeyIndexMask = (1U << 31) - 1;
 std::uint64_t make_sort_key(float min_hit_distance, bool is_own_partition, std::size_t index) {
   return std::uint64_t{std::bit_cast<std::uint32_t>(min_hit_distance)} << 32 |
          (is_own_partition ? 0 : kSortKeyIndexMask + 1) | index;
+}
+
+// Returns the lowest distance that the score of a row beyond a boundary can stand for.
+float compute_exact_match_distance(float boundary_distance) {
+  return std::max(boundary_distance - kMaxDistanceError, 0.0F);
 }
 
 Status make_tree_error(std::uint64_t id, std::string_view problem) {
@@ -109,6 +116,7 @@ struct Router::Node {
   float boundary_ratio = kUncalibratedBoundaryRatio;
   float sample_hit_distance = 0;
   float min_ratio_share = 1;
+  float match_ratio = 1;
   int depth = 0;
 };
 
@@ -118,6 +126,7 @@ void Route::widen_for_hidden_rows(float hidden_distance) {
     next_distance = partition->min_hit_distance =
         std::min({partition->min_hit_distance, next_distance,
                   partition->boundary_distance + kBoundDiscount * hidden_distance});
+    partition->min_match_distance = std::min(partition->min_match_distance, next_distance);
   }
 }
 
@@ -131,10 +140,9 @@ std::size_t Route::get_widened_count(float lowest_score) const {
   return count_needed_partitions(convert_to_distance(lowest_score));
 }
 
-std::size_t Route::count_match_partitions(float best_score) const {
-  return std::ranges::upper_bound(partitions, convert_to_distance(best_score), {},
-                                  &RankedPartition::min_match_distance) -
-         partitions.begin();
+void Route::widen_to_exact_match_bound() {
+  for (RankedPartition& partition : partitions)
+    partition.min_match_distance = compute_exact_match_distance(partition.boundary_distance);
 }
 
 Router::Router() = default;
@@ -164,6 +172,8 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
     nodes[index].sample_hit_distance = std::max(0.0F, entry.mapped()->sample_hit_distance());
     if (const float share = entry.mapped()->min_ratio_share(); share > 0 && share < 1)
       nodes[index].min_ratio_share = share;
+    if (entry.mapped()->has_match_ratio())
+      nodes[index].match_ratio = std::max(kMinBoundaryRatio, entry.mapped()->match_ratio());
     absl::flat_hash_map<PartitionId, std::size_t> child_indexes;
     for (const PartitionId child_id : entry.mapped()->child_ids()) {
       const auto [child, is_new] = child_indexes.emplace(child_id, nodes.size());
@@ -189,8 +199,8 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
     for (const Node& node : nodes_) geometries_.emplace_back(node.centroids);
   });
   const FixedPointVector point = convert_to_fixed_point(vector);
-  absl::InlinedVector<Separation, kInlineNodeCount> separations(nodes_.size(),
-                                                                {INT32_MAX, HUGE_VALF, HUGE_VALF});
+  absl::InlinedVector<Separation, kInlineNodeCount> separations(
+      nodes_.size(), {INT32_MAX, HUGE_VALF, HUGE_VALF, HUGE_VALF});
   separations[0] = {};
   absl::InlinedVector<CellDistance, kInlineNodeCount> cells;
   std::int32_t own_distance = 0;
@@ -207,13 +217,16 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
       own_distance =
           has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
     }
+    const float match_ratio = std::min(node.match_ratio * widening, 1.0F);
     for (std::size_t child = 0; child < node.child_indexes.size(); ++child) {
       const CellDistance& cell = cells[child];
       const float hit_distance = node.compute_hit_distance(cell.boundary_distance);
       separations[node.child_indexes[child]].keep_lower(
           {std::max({parent.gap, cell.gap, child == nearest_child ? 0 : 1}),
            std::max(parent.boundary_distance, cell.boundary_distance),
-           parent.squared_hit_distance + hit_distance * hit_distance});
+           parent.squared_hit_distance + hit_distance * hit_distance,
+           std::max(parent.match_distance,
+                    compute_exact_match_distance(cell.boundary_distance) / match_ratio)});
     }
   }
 
@@ -237,15 +250,11 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
   route.partitions.reserve(sort_keys.size());
   for (const std::uint64_t key : sort_keys) {
     const std::size_t index = key & kSortKeyIndexMask;
-    route.partitions.push_back({nodes_[index].id, separations[index].gap * kDistanceScale,
-                                std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32)),
-                                separations[index].boundary_distance});
-  }
-  float match_distance = HUGE_VALF;
-  for (auto partition = route.partitions.rbegin(); partition != route.partitions.rend();
-       ++partition) {
-    match_distance = partition->min_match_distance =
-        std::clamp(partition->boundary_distance - kMaxDistanceError, 0.0F, match_distance);
+    const Separation& separation = separations[index];
+    const auto min_hit_distance = std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32));
+    route.partitions.push_back({nodes_[index].id, separation.gap * kDistanceScale, min_hit_distance,
+                                separation.boundary_distance,
+                                std::min(separation.match_distance, min_hit_distance)});
   }
   route.initial_count = route.count_needed_partitions(route.expected_hit_distance);
   return route;

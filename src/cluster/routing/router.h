@@ -32,8 +32,8 @@ struct RankedPartition {
   float min_hit_distance = 0;
   // No vector of the partition is nearer to the query than this.
   float boundary_distance = 0;
-  // No row of this or a later partition has the score of a lower distance. A search also needs the
-  // partition if its best hit is at least this far.
+  // A search for the best match needs the partition if its best hit is at least this far. At most
+  // min_hit_distance.
   float min_match_distance = 0;
 };
 
@@ -54,8 +54,8 @@ struct Route {
   // full result. A search whose result is not full needs all of them, unless it has a minimum
   // score.
   std::size_t get_widened_count(float lowest_score) const;
-  // Returns how many partitions (at least 1) include all that can hold a row with `best_score`.
-  std::size_t count_match_partitions(float best_score) const;
+  // Makes a search for the best match need every partition that can hold a row with its best score.
+  void widen_to_exact_match_bound();
 };
 
 // Evaluates a RoutingTree. Immutable and thread-safe.

@@ -197,6 +197,53 @@ TEST_F(RouterTest, RatioFallsWithDensityOnlyIfTheSampleShowsThatTrend) {
   EXPECT_GT(get_share(100'000'000), 0.95);
 }
 
+TEST_F(RouterTest, MatchRouteReachesTheGarmentOnAnotherBackground) {
+  constexpr std::size_t kBackgroundCount = 6;
+  std::mt19937 random(1);
+  const auto draw_vector = [&] {
+    std::vector<double> components(kDimension);
+    std::ranges::generate(components, [&] { return std::normal_distribution()(random); });
+    return normalize_vector(components).value_or(Vector());
+  };
+  std::array<Vector, kBackgroundCount> backgrounds;
+  std::ranges::generate(backgrounds, draw_vector);
+  for (const double weight : {0.35, 0.5, 0.65}) {
+    const auto make_photo = [&](std::size_t garment_index, std::size_t background_index) {
+      const Vector garment = synthetic::embed_image(4 * garment_index);
+      std::vector<double> components(kDimension);
+      for (std::size_t axis = 0; axis < kDimension; ++axis)
+        components[axis] =
+            garment[axis] + weight * backgrounds[background_index % kBackgroundCount][axis];
+      return encode_half_vector(normalize_vector(components).value_or(garment));
+    };
+    for (std::size_t index = 0; index < vectors.size(); ++index)
+      vectors[index] = make_photo(index, index);
+    *tree.mutable_nodes(0) = train_routing_node(1, Ids{2, 3, 4, 5, 6, 7, 8, 9}, vectors, 2).value();
+    router = Router::create(tree).value();
+    int missed_count = 0;
+    int partition_count = 0;
+    int exact_count = 0;
+    for (std::size_t index = 0; index < 1000; ++index) {
+      const HalfVector query = make_photo(index, index + 1 + random() % (kBackgroundCount - 1));
+      const Vector decoded = decode_half_vector(query);
+      const auto get_score = [&](const HalfVector& row) {
+        return compute_dot_product(decoded, decode_half_vector(row));
+      };
+      const HalfVector best_match = std::ranges::max(vectors, {}, get_score);
+      const float distance = convert_to_distance(get_score(best_match));
+      for (const RankedPartition& partition : router->route_query(query).partitions) {
+        const bool is_needed = partition.min_match_distance <= distance;
+        missed_count +=
+            !is_needed && partition.partition_id == router->assign_partition(best_match);
+        partition_count += is_needed;
+        exact_count += partition.boundary_distance <= distance;
+      }
+    }
+    EXPECT_LT(missed_count, 5) << "weight=" << weight;
+    EXPECT_LT(partition_count, exact_count) << "weight=" << weight;
+  }
+}
+
 TEST_F(RouterTest, HashNodeSearchesEveryChild) {
   tree.mutable_nodes(0)->clear_centroids();
   router = Router::create(tree).value();

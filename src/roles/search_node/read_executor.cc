@@ -49,6 +49,17 @@ pb::Image& add_image(const Row& row, pb::ReadResponse& response) {
   return image;
 }
 
+index::SearchGoal convert_goal(pb::SearchGoal goal) {
+  switch (goal) {
+    case pb::SEARCH_GOAL_HITS:
+      return index::SearchGoal::kHits;
+    case pb::SEARCH_GOAL_BEST_MATCH:
+      return index::SearchGoal::kBestMatch;
+    default:
+      return index::SearchGoal::kHitsAndBestMatch;
+  }
+}
+
 index::SearchQuery make_query(const pb::SearchOperation& search) {
   index::SearchQuery query;
   std::memcpy(query.vector.data(), search.vector().data(), sizeof(query.vector));
@@ -62,6 +73,7 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
   if (search.has_min_score()) query.min_score = search.min_score();
   if (search.effort() > 0) query.effort = search.effort();
   query.is_exhaustive = search.is_exhaustive();
+  query.goal = convert_goal(search.goal());
   return query;
 }
 
@@ -103,6 +115,9 @@ class ReadExecution {
     for (int index = 0; index < search.full_merchant_ids_size(); ++index)
       hits.add_merchant_bound(search.full_merchant_ids(index), search.full_merchant_scores(index));
     if (search.has_hidden_neighbors()) hits.assume_hidden_neighbors();
+    if (search.has_best_score()) hits.raise_best_score(search.best_score());
+    if (query.goal == index::SearchGoal::kHits)
+      response_.mutable_sufficient_best_scores()->Resize(request.targets_size(), -INFINITY);
     const auto get_max_score = [&](const ReadableTarget& target) {
       const pb::SegmentTarget& requested = request.targets(target.target_index);
       return requested.has_max_score() ? requested.max_score() : INFINITY;
@@ -212,6 +227,9 @@ class ReadExecution {
         traits_.search_indexes, query, {search_targets.data(), search_targets.size()}, hits);
     for (std::size_t index = 0; index < targets.size(); ++index) {
       record_status(targets[index], search_targets[index].status);
+      if (query.goal != index::SearchGoal::kHits) continue;
+      response_.set_sufficient_best_scores(targets[index].target_index,
+                                           search_targets[index].sufficient_best_score);
     }
     response_.set_page_read_count(response_.page_read_count() + statistics.page_read_count);
     response_.set_distance_count(response_.distance_count() + statistics.distance_count);

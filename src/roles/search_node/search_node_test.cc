@@ -80,6 +80,26 @@ TEST_P(BothTiersTest, ReturnsOnlyHitsThatBeatTheSeedsAndPrunesTargetsBeyondTheir
   EXPECT_THAT(response.outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
 }
 
+TEST_P(BothTiersTest, SearchesForTheGoalOfTheRequest) {
+  start_node();
+  pb::ReadRequest request = make_search(10, state.position);
+  pb::SearchOperation& search = *request.mutable_search();
+  search.set_limit(2);
+  const pb::ReadResponse without_goal = read_completely(request);
+  ASSERT_EQ(without_goal.images_size(), 2);
+  EXPECT_EQ(without_goal.sufficient_best_scores_size(), 0);
+
+  search.set_goal(pb::SEARCH_GOAL_HITS);
+  EXPECT_EQ(read_completely(request).images_size(), 2);
+  EXPECT_EQ(read_completely(request).sufficient_best_scores_size(), request.targets_size());
+
+  search.set_goal(pb::SEARCH_GOAL_BEST_MATCH);
+  search.set_best_score(without_goal.images(1).score());
+  const pb::ReadResponse response = read_completely(request);
+  ASSERT_EQ(response.images_size(), 1);
+  EXPECT_EQ(response.images(0).image_id(), without_goal.images(0).image_id());
+}
+
 TEST_P(BothTiersTest, ReadsMasksListingsAndRulesAtExactlyReadPosition) {
   start_node();
   const std::vector<std::pair<ImageId, std::string>> removals = {

@@ -243,14 +243,17 @@ void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
   for (const Tier tier : kTiers) {
     TierRead* tier_read = plan.find_tier(tier);
     if (tier_read == nullptr) continue;
-    if (tier_read->is_finished() || now >= read.slot_deadlines[tier].value_or(Deadline::max())) {
+    if (!tier_read->is_reading() || now >= read.slot_deadlines[tier].value_or(Deadline::max())) {
+      // A tier that waits for the other one must not hold up the reads of its own.
+      read.is_suspended[tier] = !tier_read->is_reading();
       release_slot(read_id, read, tier, now);
       continue;
     }
-    if (read.is_admitted[tier]) continue;
+    const bool is_resumed = std::exchange(read.is_suspended[tier], false);
+    if (read.is_admitted[tier] && !is_resumed) continue;
     ConcurrencyLimit& limit = policies_[tier].concurrency_limits[read.spec.request.client_id()];
     // can_start_read() has applied the hot tier's limit.
-    if (tier == kCold && !limit.has_free_slot(now)) {
+    if (tier == kCold && !read.is_admitted[tier] && !limit.has_free_slot(now)) {
       read.slot_wait_deadline =
           read.slot_wait_deadline.value_or(now + (tier_read->get_next_wakeup() - now) / 2);
       if (now < *read.slot_wait_deadline) return limit.add_waiting_read(read_id);

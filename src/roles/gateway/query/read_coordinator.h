@@ -79,7 +79,8 @@ class ReadCoordinator {
     std::optional<ReadPlan> plan;  // Absent while the gateway has not applied min_position.
     std::uint32_t plan_count = 0;
     Deadline wakeup;
-    PerTier<bool> is_admitted = {};  // Whether it may send attempts to the tier.
+    PerTier<bool> is_admitted = {};   // Whether it may send attempts to the tier.
+    PerTier<bool> is_suspended = {};  // It has given up its slot, and takes one again unchecked.
     // Set while it counts toward the tier's concurrency limit.
     PerTier<std::optional<Deadline>> slot_deadlines;
     std::optional<Deadline> slot_wait_deadline;  // Set while it waits for a cold slot.

@@ -48,6 +48,8 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   }
   TierRead& hot = *active_tiers_[kHot];
   hot.advance_clock(now);
+  // With kAuto, the hot tier decides whether the answer has cold hits, so it cannot rely on one.
+  if (spec_.tiers != TierSelection::kAll) hot.advance_match_round({}, now);
   has_hot_match_ =
       spec_.tiers == TierSelection::kAuto && !hits_.images.empty() &&
       hits_.images.front().score >= std::max(spec_.match_score, spec_.min_score.value_or(-1));
@@ -58,6 +60,8 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   if (cold == nullptr) return;
   if (has_hot_match_) return cold->shed_read();
   cold->advance_clock(now);
+  hot.advance_match_round(cold->get_hit_rounds_result(), now);
+  cold->advance_match_round(hot.get_hit_rounds_result(), now);
   // The API reports an image as absent only if every partition has answered.
   const auto is_covered = [](const TierRead* tier) {
     return tier->get_outcome().status == RangeStatus::kCovered;

@@ -19,8 +19,8 @@ Deadline get_cutoff(const ReadSpec& spec, Tier tier);
 // One execution of a read, which pins one manifest version and one read position for both tiers.
 // Free of I/O. Borrows `spec` and `policies`.
 //
-// The tiers of a search share no hits. A bound changes what an approximate index finds, so the
-// answer would depend on which tier replies first.
+// The hit rounds of the two tiers share nothing. A bound changes what an approximate index finds,
+// so the answer would depend on which tier replies first. The match rounds share the best score.
 class ReadPlan {
  public:
   // The read position is the highest one that the selected nodes are expected to have applied, but

@@ -476,11 +476,16 @@ TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
       });
     }
     const Result<ReadResult> result = run_read(spec);
-    std::map<SegmentId, int> request_counts;
+    // A match round is new work, which its best_score identifies. Hit rounds have none.
+    std::map<std::pair<SegmentId, float>, int> request_counts;
     for (const CoverageRange& range : result->coverage.ranges) {
       for (const pb::ReadRequest& request : list_requests(range.tier)) {
-        for (const pb::SegmentTarget& target : request.targets())
-          ASSERT_LE(++request_counts[target.segment_id()], 2) << "trial=" << trial;
+        const pb::SearchOperation& search = request.search();
+        for (const pb::SegmentTarget& target : request.targets()) {
+          const std::pair key(target.segment_id(),
+                              search.has_best_score() ? search.best_score() : INFINITY);
+          ASSERT_LE(++request_counts[key], 2) << "trial=" << trial;
+        }
       }
       if (range.outcome.status != RangeStatus::kMissing) continue;
       ++missing_count;

@@ -35,7 +35,7 @@ void TierAttempts::start_round(std::size_t first_index, std::span<const float> o
     }
   }
   TargetIndexes indexes;
-  for (auto index = first_index; index < coverage_.needed_count + optional_needs.size(); ++index) {
+  for (auto index = first_index; index < coverage_.needed_end + optional_needs.size(); ++index) {
     if (coverage_.targets[index].attempt_count == 0) indexes.push_back(index);
   }
   const std::size_t first_attempt = attempts_.size();
@@ -58,9 +58,9 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
   absl::InlinedVector<ReplicaChoice, 32> choices;
   for (const std::uint32_t index : indexes) {
     const Target& target = coverage_.targets[index];
-    const bool is_optional = index >= coverage_.needed_count;
+    const bool is_optional = index >= coverage_.needed_end;
     choices.push_back({target.partition, target.first_node, is_optional,
-                       is_optional ? optional_needs[index - coverage_.needed_count] : 1});
+                       is_optional ? optional_needs[index - coverage_.needed_end] : 1});
   }
   const SelectionOptions options{
       .suspect_delay = hedge_delay_->get_suspect_delay(),
@@ -103,7 +103,7 @@ bool TierAttempts::plan_extra_attempts(TargetIndexes indexes, AttemptKind kind,
                                        Clock::time_point now) {
   const auto is_ineligible = [&](std::uint32_t index) {
     const Target& target = coverage_.targets[index];
-    return index >= coverage_.needed_count || target.is_settled() || target.attempt_count != 1 ||
+    return !coverage_.is_needed(index) || target.is_settled() || target.attempt_count != 1 ||
            target.has_fallback_attempt;
   };
   indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_ineligible), indexes.end());

@@ -16,6 +16,7 @@ struct TierPolicy {
   AttemptBudget budget;
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
+  HedgeDelay match_delay;      // Match rounds.
   absl::flat_hash_map<ClientId, ConcurrencyLimit> concurrency_limits;
   Deadline overloaded_until;  // See ConcurrencyLimit::share_overload.
   AllowanceEstimator allowance;
@@ -61,6 +62,8 @@ class TierAttempts {
   std::optional<std::size_t> get_fallback_index() const { return fallback_index_; }
 
   bool has_unsent_attempt() const { return sent_count_ < attempts_.size(); }
+  // For attempts whose targets are no longer needed.
+  void drop_unsent_attempts() { attempts_.resize(sent_count_); }
   // Marks the next attempt as sent, and returns its index.
   std::size_t take_attempt(Clock::time_point now);
   const Attempt& get_attempt(std::size_t index) const { return attempts_[index]; }

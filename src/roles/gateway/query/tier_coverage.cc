@@ -1,10 +1,22 @@
 #include "roles/gateway/query/tier_coverage.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "roles/gateway/query/read_messages.h"
 
 namespace kestrel::query {
+namespace {
+
+// A node that reports no scores has searched its segments for the best match too.
+float find_sufficient_best_score(const pb::ReadResponse& response, int begin, int end) {
+  const auto& scores = response.sufficient_best_scores();
+  return scores.empty() || begin == end
+             ? -HUGE_VALF
+             : *std::max_element(scores.begin() + begin, scores.begin() + end);
+}
+
+}  // namespace
 
 bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& node, bool is_count,
                                    bool is_fallback, const pb::ReadResponse* response) {
@@ -14,6 +26,8 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
     targets[index].failure = Failure::kUnavailable;
   }
   if (response == nullptr || response->outcomes_size() != segment_count ||
+      (!response->sufficient_best_scores().empty() &&
+       response->sufficient_best_scores_size() != segment_count) ||
       (is_count && response->image_counts_size() != segment_count &&
        std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0)) {
     return false;
@@ -24,6 +38,7 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
   for (const std::uint32_t index : indexes) {
     Target& target = targets[index];
     target.failure = Failure::kNone;
+    const int first_outcome_index = outcome_index;
     const bool is_pruned = outcome_index >= unpruned_count;
     std::uint64_t image_count = 0;
     for (const SegmentId segment_id : target.partition->segment_ids) {
@@ -41,14 +56,14 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
     has_result |= is_searched || target.failure == Failure::kWorkLimit;
     if (target.is_complete) continue;
     target.is_truncated |= target.failure == Failure::kWorkLimit;
-    if (is_searched && !target.has_fallback_result) ++searched_count_;
-    if (is_fallback && target.failure == Failure::kNone) {
-      target.has_fallback_result = true;
-      target.failure = Failure::kTimeout;
-    }
+    if (is_searched && !std::exchange(target.is_counted, true)) ++searched_count_;
+    if (is_fallback && target.failure == Failure::kNone) target.failure = Failure::kTimeout;
     target.is_complete = target.failure == Failure::kNone;
     target.is_pruned = target.is_complete && is_pruned;
-    if (is_searched) image_count_ += image_count;
+    if (!target.is_complete || is_pruned) continue;
+    image_count_ += image_count;
+    target.sufficient_best_score =
+        find_sufficient_best_score(*response, first_outcome_index, outcome_index);
   }
   has_result_ |= has_result;
   return has_result;

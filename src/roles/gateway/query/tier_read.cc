@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
+#include "cluster/manifest/time_bounds.h"
 #include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/image_merge.h"
 #include "roles/gateway/query/read_messages.h"
-
-#include "base/version.h"
-#include "cluster/manifest/time_bounds.h"
-#include "roles/gateway/query/route_widening.h"
 
 namespace kestrel::query {
 namespace {
@@ -21,19 +18,15 @@ constexpr std::size_t kMaxRoutedPartitionCount = 32;
 constexpr std::size_t kMaxNarrowPartitionCount = 8;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
-// The chance that a search needs a partition falls from 1 to 0 between these shares of the
-// expected distance to the last hit.
-constexpr float kCertainDistanceShare = 0.85F;
-constexpr float kImprobableDistanceShare = 1.35F;
+// The allowance follows the cost of hit rounds. The match round of an ordinary query without a
+// visible match costs many times as much, and must complete on a busy node too. It gets this
+// multiple of what the hit rounds have left, which is nothing for a query far from all rows.
+constexpr std::uint64_t kMatchAllowanceFactor = 8;
 
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
-// Returns the probability that a search needs `partition`.
-float estimate_need(const routing::RankedPartition& partition, float expected_distance) {
-  const float share = partition.min_hit_distance / std::max(expected_distance, 1e-6F);
-  return std::clamp(
-      (kImprobableDistanceShare - share) / (kImprobableDistanceShare - kCertainDistanceShare), 0.0F,
-      1.0F);
+void move_images(MergedHits& source, MergedHits& destination) {
+  std::ranges::copy(std::exchange(source.images, {}), std::back_inserter(destination.images));
 }
 
 }  // namespace
@@ -51,9 +44,7 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
       attempts_(spec, nodes, policy, coverage_, cutoff) {
   if (!can_match()) return;
   if (spec.request.has_search()) {
-    const pb::SearchOperation& search = spec.request.search();
-    route_ = topology.layouts[tier].router->route_query(encode_query(search),
-                                                        compute_route_widening(search));
+    route_ = route_search(topology.layouts[tier], spec.request.search());
     hedge_delay_ = &policy.routed_delay;
   } else {
     list_partitions(min_position);
@@ -86,13 +77,11 @@ void TierRead::list_partitions(LogPosition min_position) {
 void TierRead::start_read(Clock::time_point now) {
   if (route_.partitions.empty()) return;
   if (!spec_.request.has_search()) return start_round(probable_count_, 0, now);
-  const std::size_t possible_count = route_.get_widened_count(find_bound().value_or(-1));
-  probable_count_ =
-      std::min(route_.count_needed_partitions(route_.expected_hit_distance), possible_count);
-  start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
-              spec_.has_parallel_partitions ? 0 : possible_count, now);
+  const FirstRound round = plan_first_round(route_, spec_.min_score, spec_.has_parallel_partitions);
+  probable_count_ = round.probable_count;
+  start_round(round.needed_count, round.possible_count, now);
   // No replica of the query's own partition accepts a request.
-  if (!coverage_.has_open_target()) continue_search(now);
+  if (!coverage_.has_open_target()) continue_hit_rounds(now);
 }
 
 bool TierRead::can_match() const {
@@ -111,10 +100,13 @@ std::optional<float> TierRead::find_bound() const {
 }
 
 void TierRead::add_targets(std::size_t count) {
-  for (std::size_t index = coverage_.targets.size(); index < count; ++index) {
-    const PartitionId partition_id = route_.partitions[index].partition_id;
-    coverage_.targets.push_back({&topology_.layouts[tier_].partitions.at(partition_id)});
-  }
+  while (coverage_.targets.size() < count) add_target(coverage_.targets.size());
+}
+
+Target& TierRead::add_target(std::uint32_t route_index) {
+  const PartitionId partition_id = route_.partitions[route_index].partition_id;
+  return coverage_.targets.emplace_back(
+      Target{&topology_.layouts[tier_].partitions.at(partition_id), route_index});
 }
 
 void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
@@ -123,7 +115,7 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   add_targets(end);
   absl::InlinedVector<float, kMaxOptionalRank> optional_needs;
   for (std::size_t index = needed_count; index < end; ++index)
-    optional_needs.push_back(estimate_need(route_.partitions[index], route_.expected_hit_distance));
+    optional_needs.push_back(estimate_need(route_, index));
   // Hedges and retries of the first round remain possible during a fallback.
   if (!attempts_.get_fallback_index()) {
     ++round_count_;
@@ -132,7 +124,7 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
   if (round_count_ == 1 && probable_count_ > std::max(needed_count, kMaxNarrowPartitionCount))
     allowance /= 2;
-  attempts_.start_round(std::exchange(coverage_.needed_count, needed_count), optional_needs,
+  attempts_.start_round(std::exchange(coverage_.needed_end, needed_count), optional_needs,
                         allowance, *hedge_delay_, now);
 }
 
@@ -150,22 +142,41 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
     request.set_work_allowance(attempt.work_allowance);
     request.set_partition_count(route_.partitions.size());
     request.mutable_search()->set_has_hidden_neighbors(has_hidden_neighbors_);
-    // A node finds its best rows more reliably without min_score, so the first round omits it.
-    write_seeds(seeds_, round_count_ > 1 ? spec_.min_score : std::nullopt,
-                *request.mutable_search());
+    write_goal(*request.mutable_search());
   }
   return attempt_index;
+}
+
+void TierRead::write_goal(pb::SearchOperation& search) const {
+  if (!match_best_score_) {
+    search.set_goal(pb::SEARCH_GOAL_HITS);
+    search.clear_best_score();
+    // A node finds its best rows more reliably without min_score, so the first round omits it.
+    return write_seeds(seeds_, round_count_ > 1 ? spec_.min_score : std::nullopt, search);
+  }
+  // A newer row with the best hit's score precedes it, so the round seeks equal scores too.
+  search.set_best_score(std::nextafter(*match_best_score_, -HUGE_VALF));
+  // Under a merchant cap the later hits are the best rows of other merchants, and the limit may be
+  // below index::kCalibratedLimit. So the round also keeps every such hit that it passes.
+  if (search.max_per_merchant() > 0) {
+    search.set_goal(pb::SEARCH_GOAL_HITS_AND_BEST_MATCH);
+    return write_seeds(hits_.images, spec_.min_score, search);
+  }
+  search.set_goal(pb::SEARCH_GOAL_BEST_MATCH);
+  write_seeds({}, spec_.min_score, search);
 }
 
 // A hot node searches one partition after another. A cold node reads fewer pages if it searches the
 // probable ones together.
 void TierRead::write_targets(const Attempt& attempt, pb::ReadRequest& request) const {
-  const std::size_t unpruned_count = !request.has_search() ? coverage_.targets.size()
-                                     : tier_ == kCold      ? probable_count_
-                                                           : 0;
+  const std::size_t unpruned_count = !request.has_search() || match_best_score_
+                                         ? coverage_.targets.size()
+                                     : tier_ == kCold ? probable_count_
+                                                      : 0;
   request.clear_targets();
   for (const std::uint32_t index : attempt.target_indexes) {
-    const routing::RankedPartition& ranked = route_.partitions[index];
+    const routing::RankedPartition& ranked =
+        route_.partitions[coverage_.targets[index].route_index];
     for (const SegmentId segment_id : coverage_.targets[index].partition->segment_ids) {
       pb::SegmentTarget& target = *request.add_targets();
       target.set_segment_id(segment_id);
@@ -174,15 +185,14 @@ void TierRead::write_targets(const Attempt& attempt, pb::ReadRequest& request) c
                                                                                    : 0);
       if (index < unpruned_count || ranked.min_hit_distance == 0) continue;
       target.set_max_score(routing::convert_to_score(ranked.min_hit_distance));
-      target.set_max_match_score(routing::convert_to_score(ranked.min_match_distance));
     }
   }
 }
 
 void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse* response,
                                Clock::time_point now) {
-  if (is_finished()) return;
   const Attempt& attempt = attempts_.get_attempt(attempt_index);
+  if (!is_reading() || attempt.target_indexes[0] < coverage_.needed_begin) return;
   if (response != nullptr) {
     spent_work_ += response->spent_work();
     page_read_count_ += response->page_read_count();
@@ -190,23 +200,20 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     if (attempt.target_indexes[0] == 0 && response->has_hidden_score())
       hidden_distance_ = routing::convert_to_distance(response->hidden_score());
   }
-  MergedHits& hits = attempt.is_fallback ? fallback_hits_ : hits_;
+  MergedHits& hits = match_best_score_ ? match_hits_ : attempt.is_fallback ? fallback_hits_ : hits_;
   if (coverage_.accept_response(attempt.target_indexes, *attempt.node, spec_.request.has_count(),
                                 attempt.is_fallback, response) &&
       append_images(tier_, *response, hits)) {
     merge_images(spec_.request, hits.images);
   }
   attempts_.finish_attempt(attempt_index, now);
-  continue_search(now);
-  merge_fallback_hits();
+  if (spec_.request.has_search() && !match_best_score_) continue_hit_rounds(now);
 }
 
-void TierRead::merge_fallback_hits() {
-  if (fallback_hits_.images.empty() || !is_finished() ||
-      get_outcome().status == RangeStatus::kCovered) {
-    return;
-  }
-  std::ranges::copy(std::exchange(fallback_hits_.images, {}), std::back_inserter(hits_.images));
+void TierRead::merge_deferred_hits() {
+  if (get_outcome().status != RangeStatus::kCovered) move_images(fallback_hits_, match_hits_);
+  if (match_hits_.images.empty()) return;
+  move_images(match_hits_, hits_);
   merge_images(spec_.request, hits_.images);
 }
 
@@ -219,17 +226,17 @@ void TierRead::widen_route(std::optional<float> bound) {
   for (std::size_t index = 0; index < std::min(count, coverage_.targets.size()); ++index) {
     Target& target = coverage_.targets[index];
     if (!target.is_pruned) continue;
-    target = {.partition = target.partition, .pending_count = target.pending_count};
-    coverage_.needed_count = std::min(coverage_.needed_count, index);
+    target = {.partition = target.partition,
+              .route_index = target.route_index,
+              .pending_count = target.pending_count};
+    coverage_.needed_end = std::min(coverage_.needed_end, index);
   }
 }
 
-// Without a bound, too few rows pass the filters, and every partition is needed.
-void TierRead::continue_search(Clock::time_point now) {
-  if (!spec_.request.has_search()) return;
+void TierRead::continue_hit_rounds(Clock::time_point now) {
   const std::optional<std::size_t> fallback_index = attempts_.get_fallback_index();
   const std::span<const Target> needed =
-      coverage_.get_needed_targets().first(fallback_index.value_or(coverage_.needed_count));
+      coverage_.get_needed_targets().first(fallback_index.value_or(coverage_.needed_end));
   if (!std::ranges::all_of(needed, &Target::is_complete)) {
     if (round_count_ > 1 || fallback_index ||
         (coverage_.has_open_target() && now < first_round_deadline_))
@@ -244,22 +251,59 @@ void TierRead::continue_search(Clock::time_point now) {
   }
   // After a fallback, the search continues as if the first round had been on time.
   attempts_.set_fallback_index(std::nullopt);
-  coverage_.needed_count = needed.size();
+  coverage_.needed_end = needed.size();
   first_round_deadline_ = Deadline::max();
   const std::optional<float> bound = find_bound();
   widen_route(bound);
-  std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
-  // The calibrated partitions usually hold the best match, which then excludes most of the others.
-  if (bound && count <= coverage_.needed_count) {
-    count = route_.count_match_partitions(
-        hits_.images.empty() ? *bound : std::max(*bound, hits_.images.front().score));
-  }
-  if (count <= coverage_.needed_count) return;
+  const std::size_t count = count_hit_partitions(route_, bound);
+  if (count <= coverage_.needed_end) return;
   if (count > kMaxRoutedPartitionCount || !bound) hedge_delay_ = &policy_.broadcast_delay;
   probable_count_ = count;
   start_round(count, 0, now);
   // No response follows if the first round has searched these partitions as optional ones.
-  if (!coverage_.has_open_target()) continue_search(now);
+  if (!coverage_.has_open_target()) continue_hit_rounds(now);
+}
+
+void TierRead::finish_hit_rounds(Clock::time_point now) {
+  using State = HitRoundsResult::State;
+  const bool is_covered = get_outcome().status == RangeStatus::kCovered;
+  hit_rounds_.state = is_covered ? State::kCovered : State::kIncomplete;
+  hit_rounds_work_ = spent_work_;
+  first_round_deadline_ = Deadline::max();
+  if (!spec_.request.has_search()) return;
+  if (!hits_.images.empty()) hit_rounds_.best_score = hits_.images.front().score;
+  for (const Target& target : coverage_.targets)
+    sufficient_best_scores_.push_back(target.sufficient_best_score);
+  hit_rounds_.needs_match_round = !select_match_targets(hit_rounds_.best_score).empty();
+  match_wait_deadline_ = now + (cutoff_ - now) / 2;
+}
+
+RouteIndexes TierRead::select_match_targets(float best_score) const {
+  return select_match_partitions(route_, sufficient_best_scores_, best_score, spec_.min_score);
+}
+
+void TierRead::advance_match_round(const HitRoundsResult& other, Clock::time_point now) {
+  const MatchStep step =
+      plan_match_step(match_phase_, hit_rounds_, other, now >= match_wait_deadline_);
+  match_phase_ = step.phase;
+  if (step.best_score) start_match_round(*step.best_score, now);
+  if (is_finished()) merge_deferred_hits();
+}
+
+void TierRead::start_match_round(float best_score, Clock::time_point now) {
+  match_best_score_ = best_score;
+  move_images(match_hits_, fallback_hits_);
+  attempts_.drop_unsent_attempts();
+  coverage_.needed_begin = coverage_.targets.size();
+  for (const std::uint32_t index : select_match_targets(best_score)) {
+    const bool is_counted =
+        index < sufficient_best_scores_.size() && coverage_.targets[index].is_counted;
+    add_target(index).is_counted = is_counted;
+  }
+  coverage_.needed_end = coverage_.targets.size();
+  const std::uint64_t unused_work = work_allowance_ - std::min(work_allowance_, hit_rounds_work_);
+  attempts_.start_round(coverage_.needed_begin, {}, kMatchAllowanceFactor * unused_work,
+                        policy_.match_delay, now);
 }
 
 void TierRead::add_remaining_partitions(Clock::time_point now) {
@@ -269,28 +313,30 @@ void TierRead::add_remaining_partitions(Clock::time_point now) {
 void TierRead::shed_read() {
   for (Target& target : coverage_.targets) target.failure = Failure::kOverloaded;
   is_closed_ = true;
+  match_phase_ = MatchPhase::kFinal;
 }
 
 void TierRead::advance_clock(Clock::time_point now) {
   is_closed_ |= now >= cutoff_;
-  if (is_finished()) return merge_fallback_hits();
-  if (now >= first_round_deadline_) continue_search(now);
-  attempts_.plan_due_hedges(now);
+  if (is_reading() && now >= first_round_deadline_) continue_hit_rounds(now);
+  if (is_reading()) return attempts_.plan_due_hedges(now);
+  if (hit_rounds_.state == HitRoundsResult::State::kRunning) finish_hit_rounds(now);
 }
 
 Deadline TierRead::get_next_wakeup() const {
-  if (is_finished()) return Deadline::max();
+  if (!is_reading())
+    return match_phase_ == MatchPhase::kWaiting ? match_wait_deadline_ : Deadline::max();
   return std::min({cutoff_, first_round_deadline_, attempts_.get_next_hedge_time()});
 }
 
 // A merchant filter can make a search arbitrarily cheap, and so can a failure.
 void TierRead::record_work(Clock::time_point now) const {
   const Failure failure = get_outcome().failure;
-  if (spent_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
+  if (hit_rounds_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
       (failure == Failure::kNone || failure == Failure::kWorkLimit)) {
     // A search that was stopped by a prediction has spent little, but would have been expensive.
     const std::uint64_t work =
-        failure == Failure::kNone ? spent_work_ : std::max(spent_work_, work_allowance_);
+        failure == Failure::kNone ? hit_rounds_work_ : std::max(hit_rounds_work_, work_allowance_);
     policy_.allowance.add_search(work, spec_.request.client_id(), now);
   }
 }

@@ -9,6 +9,7 @@ void add_partition(const pb::Partition& source, Tier tier, Topology& topology) {
   Topology::Partition& partition = topology.layouts[tier].partitions[source.id()];
   for (const pb::Segment& segment : source.segments()) {
     partition.segment_ids.push_back(segment.id());
+    topology.layouts[tier].row_count += segment.row_count();
     topology.min_read_position = std::max(topology.min_read_position, segment.reflected_position());
   }
   for (const std::string& name : source.replicas()) {

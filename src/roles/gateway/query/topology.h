@@ -27,6 +27,7 @@ struct Topology {
   struct Layout {
     std::shared_ptr<const routing::Router> router;
     absl::flat_hash_map<PartitionId, Partition> partitions;  // Has every leaf of `router`.
+    std::uint64_t row_count = 0;  // Of the segments, so without recent uploads.
   };
 
   // Reuses the routers of `previous` (nullable) whose trees are unchanged. Returns

@@ -1,0 +1,81 @@
+// Decides which partitions each round of a search asks in one tier, and when the last round starts.
+// Every function is pure. TierRead executes the rounds. See journal/best-match-round.md.
+//
+// 1. The first hit round asks the query's own partition.
+// 2. Further hit rounds ask the partitions that the last hit makes needed, until there are no more.
+// 3. The match round asks the partitions that may still hold a row above the best hit of both
+//    tiers. Most searches with a near match need none.
+//
+// Invariant: the requests whose hits enter a complete answer do not depend on which tier is faster.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
+#include "cluster/proto/search.pb.h"
+#include "roles/gateway/query/topology.h"
+
+namespace kestrel::query {
+
+// Up to this many rows in a tier, the match round follows the exact bound of each partition.
+inline constexpr std::uint64_t kMaxExactlyRoutedRowCount = 4'000'000;
+
+// Ranks the partitions of `layout` for the vector, the filters and the effort of `search`.
+routing::Route route_search(const Topology::Layout& layout, const pb::SearchOperation& search);
+
+// Each count is the length of a prefix of Route::partitions.
+struct FirstRound {
+  std::size_t needed_count;
+  // A node that is asked for a needed partition also searches its others among these, unless its
+  // hits exclude them.
+  std::size_t possible_count;
+  std::size_t probable_count;  // The hit rounds will probably need this many.
+};
+
+FirstRound plan_first_round(const routing::Route& route, std::optional<float> min_score,
+                            bool has_parallel_partitions);
+// Returns the probability that the hit rounds need route.partitions[index].
+float estimate_need(const routing::Route& route, std::size_t index);
+// Returns how many partitions the hit rounds need. `score_bound` is the score that a row needs to
+// enter the result. Without one, too few rows pass the filters, and every partition is needed.
+std::size_t count_hit_partitions(const routing::Route& route, std::optional<float> score_bound);
+
+using RouteIndexes = absl::InlinedVector<std::uint32_t, 8>;  // Into Route::partitions, ascending.
+
+// Returns the partitions that a match round from `best_score` asks. A higher best_score never adds
+// one. `sufficient_best_scores` is parallel to a prefix of the route, and has what the hit rounds
+// reported (see index::SearchTarget), or infinity for a partition that they did not search.
+RouteIndexes select_match_partitions(const routing::Route& route,
+                                     std::span<const float> sufficient_best_scores,
+                                     float best_score, std::optional<float> min_score);
+
+// What the hit rounds of one tier have produced. The default stands for a tier that is not read.
+struct HitRoundsResult {
+  enum class State : std::uint8_t { kRunning, kCovered, kIncomplete };
+
+  State state = State::kCovered;
+  float best_score = -HUGE_VALF;
+  bool needs_match_round = false;  // From this best_score, and so possibly from a higher one.
+};
+
+enum class MatchPhase : std::uint8_t {
+  kNotStarted,   // The tier's hit rounds are running.
+  kWaiting,      // Those of the other tier are.
+  kProvisional,  // The other tier is late, so a round has started from this tier's best hit.
+  kFinal,        // The round that counts has started, or there is none.
+};
+
+struct MatchStep {
+  MatchPhase phase;
+  // If present, a match round starts from this score, and replaces a provisional one.
+  std::optional<float> best_score = std::nullopt;
+};
+
+// Returns the next phase of the tier whose result is `own`. `is_other_late` is true once that tier
+// must stop waiting for `other`.
+MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
+                          const HitRoundsResult& other, bool is_other_late);
+
+}  // namespace kestrel::query
