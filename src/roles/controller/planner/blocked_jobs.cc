@@ -7,6 +7,7 @@
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
+#include "roles/controller/planner/resource_pools.h"
 
 namespace kestrel::planner {
 namespace {
@@ -46,6 +47,18 @@ bool fits_after_import(const ClusterView& view, const pb::Manifest& manifest, co
       refused_row_count += manifest::count_built_rows(partition);
     }
     return refused_row_count <= freed_row_count;
+  });
+}
+
+// True if a hot node that is no replica of `output` could hold it.
+bool fits_on_another_hot_node(const ClusterView& view, const pb::Manifest& manifest,
+                              const pb::Partition& output) {
+  const Footprint footprint = measure_segment(view, Tier::kHot, output, output.segments(0));
+  const ResourcePools pools(view, manifest);
+  return std::ranges::any_of(pools.get_nodes(), [&](const auto& entry) {
+    const auto& [name, node] = entry;
+    return node.tier == Tier::kHot && node.is_usable && view.nodes.is_responsive(name) &&
+           !manifest::contains_name(output.replicas(), name) && node.has_capacity_for(footprint);
   });
 }
 
@@ -135,6 +148,12 @@ bool needs_commit_to_load(const ClusterView& view, const pb::Manifest& manifest,
     return manifest::find_by_id(job.staged_hot().partitions(), output.id()) != nullptr
                ? !list_loading_nodes(view, output).empty()
                : fits_after_import(view, manifest, job, output);
+  }
+  // The cancellation of a hot split starts a handoff, which cannot be undone. A sole replica cannot
+  // unload the source, so its splits would be committed unloaded routinely; it gets the handoff.
+  if (job.staged_hot().partitions_size() > 1 && output.replicas_size() > 1 &&
+      fits_on_another_hot_node(view, manifest, output)) {
+    return true;
   }
   const pb::TierLayout& layout =
       manifest::get_layout(manifest, manifest::get_tier(job.tasks(0).build()));

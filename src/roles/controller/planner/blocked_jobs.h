@@ -25,7 +25,7 @@ std::vector<std::string> list_loading_nodes(const ClusterView& view,
 
 // True if no node can load `output` before `job` commits, and the commit is what makes room for it:
 // it frees the partitions that an import replaces, or lets placement move the output of a rewrite
-// whose source no node can serve.
+// whose source no node can serve, or the child of a hot split for which another node has room.
 bool needs_commit_to_load(const ClusterView& view, const pb::Manifest& manifest, const pb::Job& job,
                           const pb::Partition& output);
 
