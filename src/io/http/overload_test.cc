@@ -1,5 +1,4 @@
 // Admission, connection slots and disconnected clients, on one loop.
-#include <gtest/gtest-spi.h>
 
 #include "support/http_server_fixture.h"
 #include "support/wait_until.h"
@@ -240,10 +239,10 @@ TEST_F(OverloadTest, TimeoutOfAReadIncludesItsWaitInTheSocket) {
   EXPECT_LT(measure_refusal_after_busy_loop(1100ms), read_timeout);
 }
 
-TEST_F(OverloadTest, KnownIssueLoopThatIsBusyBeyondTheTimeoutRespondsLate) {
+// A documented limit: a refusal takes CPU time too.
+TEST_F(OverloadTest, LoopThatIsBusyBeyondTheTimeoutRespondsLate) {
   read_timeout = 20ms;
-  const bool is_late = measure_refusal_after_busy_loop(30ms) > read_timeout;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
+  EXPECT_GT(measure_refusal_after_busy_loop(30ms), read_timeout);
 }
 
 }  // namespace

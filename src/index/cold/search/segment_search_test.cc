@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <set>
@@ -388,7 +387,8 @@ TEST_F(SegmentSearchTest, CapOverFewerMerchantsThanTheLimitScoresFewRows) {
   EXPECT_LT(distance_count / 10, rows.size() * 3 / 4);
 }
 
-TEST_F(SegmentSearchTest, KnownIssueCapOverManyClusteredMerchantsScoresEveryRow) {
+// A documented limit: within a far, tight cluster, no bound excludes a row.
+TEST_F(SegmentSearchTest, CapOverManyClusteredMerchantsScoresEveryRow) {
   constexpr std::size_t kMerchantCount = 40;
   // At this cost, a partition of 10M rows finishes within the default timeout.
   constexpr index::WorkUnits kMaxWorkPerRow = 30;
@@ -409,7 +409,7 @@ TEST_F(SegmentSearchTest, KnownIssueCapOverManyClusteredMerchantsScoresEveryRow)
   EXPECT_EQ(search_index(query).size(), query.limit);
   const index::WorkUnits scan_work =
       budget.get_spent_work() - statistics_.page_read_count * index::kPageReadCost;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scan_work, kMaxWorkPerRow * rows.size()), "kMaxWorkPerRow");
+  EXPECT_GE(scan_work, kMaxWorkPerRow * rows.size());
 }
 
 TEST_F(SegmentSearchTest, FarQueryScansWiderUnderABoundOfOtherSegments) {
