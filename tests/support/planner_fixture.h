@@ -51,6 +51,7 @@ class PlannerFixture : public testing::Test {
   }
 
   void commit_manifest(pb::Manifest next) {
+    if (log.position == 0) next.set_feature_level(kPreviousFeatureLevel);
     if (log.position == 0 && reserves_positions) manifest::reserve_import_positions(next);
     const pb::ManifestUpdate update = manifest::make_update(current, std::move(next));
     auto result = manifest::apply_update(current, update, ++log.position);

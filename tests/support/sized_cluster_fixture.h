@@ -97,7 +97,9 @@ class SizedClusterFixture : public PlannerFixture {
     *job.mutable_staged_hot() = make_layout(limits.count_partitions(kHot, hot_row_count), next);
     *job.mutable_staged_cold() =
         make_layout(limits.count_partitions(kCold, plan.cold_row_count()), next);
-    pb::ManifestUpdate update = manifest::make_update(current, next);
+    pb::ManifestUpdate update;
+    update.set_expected_version(current.version());
+    *update.mutable_manifest() = next;
     update.set_reserved_position_count(row_count);
     current = manifest::apply_update(current, update, log.position + 1).value();
     log.position += row_count + 1;

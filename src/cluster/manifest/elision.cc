@@ -58,16 +58,6 @@ Status expand_routing_nodes(const pb::Manifest& current, pb::Manifest& next) {
   return {};
 }
 
-void elide_routing_nodes(const pb::Manifest& current, pb::Manifest& next) {
-  const RoutingNodeIndex known_nodes = index_routing_nodes(current);
-  for (pb::RoutingNode* node : list_routing_nodes(next)) {
-    const auto known = known_nodes.find(node->id());
-    if (known == known_nodes.end() || !are_nodes_equal(*node, *known->second)) continue;
-    node->Clear();
-    node->set_id(known->first);
-  }
-}
-
 // Calls visit(part, previous) for each partition and task of `next`. `previous` is its counterpart
 // in `current`, or nullptr.
 template <typename Visitor>
@@ -92,22 +82,6 @@ void visit_parts(const pb::Manifest& current, pb::Manifest& next, const Visitor&
 }
 
 }  // namespace
-
-void elide_unchanged_parts(const pb::Manifest& current, pb::ManifestUpdate& update) {
-  const auto are_equal = [](const auto& left, const auto& right) {
-    return left.SerializeAsString() == right.SerializeAsString();
-  };
-  pb::Manifest& next = *update.mutable_manifest();
-  elide_routing_nodes(current, next);
-  visit_parts(current, next, [&]<typename Part>(Part& part, const Part* previous) {
-    if (previous == nullptr || !are_equal(part, *previous)) return;
-    part.Clear();
-    part.set_is_unchanged(true);
-    if constexpr (std::is_same_v<Part, pb::Partition>) part.set_id(previous->id());
-  });
-  update.set_are_nodes_unchanged(std::ranges::equal(current.nodes(), next.nodes(), are_equal));
-  if (update.are_nodes_unchanged()) next.clear_nodes();
-}
 
 Result<pb::Manifest> expand_unchanged_parts(const pb::Manifest& current,
                                             const pb::ManifestUpdate& update) {

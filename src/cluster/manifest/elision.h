@@ -1,5 +1,5 @@
-// The encoding of manifest updates that are not deltas: those below the feature level of deltas,
-// and reservations.
+// Reads manifest updates that are not deltas. Earlier releases reduced their unchanged routing
+// nodes, partitions, tasks and node list to references, and a replay of the log must resolve those.
 #pragma once
 
 #include "base/status.h"
@@ -7,12 +7,8 @@
 
 namespace kestrel::manifest {
 
-// Replaces the routing nodes, partitions, tasks and node list that equal those of `current` with
-// references to them.
-void elide_unchanged_parts(const pb::Manifest& current, pb::ManifestUpdate& update);
-
-// The inverse. Returns kFailedPrecondition for a reference that `current` does not resolve, or for
-// a changed routing node.
+// Returns kFailedPrecondition for a reference that `current` does not resolve, or for a changed
+// routing node.
 Result<pb::Manifest> expand_unchanged_parts(const pb::Manifest& current,
                                             const pb::ManifestUpdate& update);
 

@@ -26,9 +26,7 @@ inline constexpr std::uint32_t kImportLevel = 2;    // Reserved positions, and i
 inline constexpr std::uint32_t kVersionLevel = 2;   // Writes may have versions.
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
-inline constexpr std::uint32_t kImportSplitLevel = 3;  // An import's build may split its partition.
-inline constexpr std::uint32_t kJobRestartLevel = 3;   // Tasks have needs_job_restart.
-inline constexpr std::uint32_t kRecordTermLevel = 3;   // Records have a term.
+inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
 // Only at this level, a retry finds the write of a revoked API key.
 inline constexpr std::uint32_t kRevokedKeyLevel = 3;
 // No log leader removes a voter from a sealed configuration.

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 
-#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/message_delta.h"
 
 namespace kestrel::manifest {
@@ -52,14 +51,12 @@ Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Stat
   task->set_failure_count(task->failure_count() + 1);
   // A protobuf string must be valid UTF-8.
   task->set_last_error(absl::CHexEscape(get_message(error).substr(0, kMaxErrorLength)));
-  task->set_needs_job_restart(manifest.feature_level() >= kJobRestartLevel &&
-                              error.GetPayload(kJobRestartPayload).has_value());
+  task->set_needs_job_restart(error.GetPayload(kJobRestartPayload).has_value());
   task->set_has_exceeded_memory(absl::IsResourceExhausted(error));
   return {};
 }
 
 pb::Manifest extract_attempts(const pb::Manifest& manifest, const std::string& builder) {
-  if (manifest.feature_level() < kDeltaLevel) return manifest;
   pb::Manifest extract;
   copy_scalars(manifest, extract);
   for (const pb::Job& job : manifest.jobs()) {

@@ -132,7 +132,6 @@ pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next) {
   update.set_reserved_position_count(next.reserved_position_count() -
                                      current.reserved_position_count());
   *update.mutable_manifest() = std::move(next);
-  elide_unchanged_parts(current, update);
   return update;
 }
 

@@ -132,30 +132,40 @@ TEST_F(UpdateTest, RejectsCycleInRoutingTree) {
   expect_rejection();
 }
 
-TEST_F(UpdateTest, KnownRoutingNodeIsElidedAndRestored) {
+TEST_F(UpdateTest, ElidedRoutingNodeIsRestored) {
   split_cold_root();
-  EXPECT_GT(make_update(current, next).ByteSizeLong(), 6400);
   ASSERT_OK(commit_next());
-  EXPECT_LT(make_update(current, next).ByteSizeLong(), 100);
+  pb::RoutingNode& node = *next.mutable_cold()->mutable_routing()->mutable_nodes(0);
+  node.clear_centroids();
+  node.clear_child_ids();
   ASSERT_OK(commit_next());
   EXPECT_EQ(current.cold().routing().nodes(0).centroids(), std::string(6400, 'c'));
 }
 
-TEST_F(UpdateTest, UnchangedPartitionsAndTasksAreElidedAndRestored) {
-  const std::string long_text(1000, 'x');
-  next.add_nodes()->set_name(long_text);
-  next.mutable_hot()->mutable_partitions(0)->add_replicas(long_text);
-  pb::Job& job = *next.add_jobs();
-  job.mutable_staged_cold()->add_partitions()->add_replicas(long_text);
-  job.add_tasks()->set_builder(long_text);
-  job.add_tasks();
+TEST_F(UpdateTest, ElidedPartitionsTasksAndNodesAreRestored) {
+  next.add_nodes()->set_name("node");
+  next.mutable_hot()->mutable_partitions(0)->add_replicas("node");
+  pb::Job& first_job = *next.add_jobs();
+  first_job.mutable_staged_cold()->add_partitions()->add_replicas("node");
+  first_job.add_tasks()->set_builder("builder");
+  first_job.add_tasks();
   ASSERT_OK(commit_next());
-  next.mutable_jobs(0)->mutable_tasks(1)->set_attempt_id(9);
-  EXPECT_LT(make_update(current, next).ByteSizeLong(), 100);
+  pb::Job& job = *next.mutable_jobs(0);
+  job.mutable_tasks(1)->set_attempt_id(9);
   pb::Manifest expected = next;
   expected.set_version(current.version() + 1);
-  ASSERT_OK(commit_next());
-  EXPECT_EQ(current.DebugString(), expected.DebugString());
+
+  for (pb::TierLayout* layout : {next.mutable_hot(), job.mutable_staged_cold()}) {
+    layout->mutable_partitions(0)->clear_replicas();
+    layout->mutable_partitions(0)->set_is_unchanged(true);
+  }
+  job.mutable_tasks(0)->clear_builder();
+  job.mutable_tasks(0)->set_is_unchanged(true);
+  next.clear_nodes();
+  pb::ManifestUpdate update = make_update(current, next);
+  update.set_are_nodes_unchanged(true);
+  EXPECT_EQ(apply_update(current, update, kRecordPosition).value().DebugString(),
+            expected.DebugString());
 }
 
 TEST_F(UpdateTest, RejectsReferenceToUnknownTask) {

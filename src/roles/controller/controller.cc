@@ -164,6 +164,13 @@ class Controller {
     const log_client::LogState state =
         wait_for_state(get_manifest_if_active() ? cluster.commit_position() : 0);
     planned_manifest = state.manifest;
+    // The planner's decisions need kPreviousFeatureLevel, which a log of an older release lacks.
+    if (cluster.supported_feature_level() < kPreviousFeatureLevel) return {};
+    if (state.manifest->version() > 0 && state.manifest->feature_level() < kPreviousFeatureLevel) {
+      pb::Manifest next = *state.manifest;
+      next.set_feature_level(cluster.supported_feature_level());
+      return commit_manifest(*state.manifest, next).status();
+    }
     const std::vector<pb::NodeStatus> statuses(cluster.nodes().begin(), cluster.nodes().end());
     // A new leader may follow a restore or a forced recovery, which discard allocated IDs.
     const Clock::time_point plan_time = Clock::now();
@@ -184,21 +191,25 @@ class Controller {
     if (!next) return {};
     if (members) *next->mutable_members() = *std::move(members);
     if (raises_level) next->set_feature_level(cluster.supported_feature_level());
-    if (state.position == 0 && next->feature_level() >= manifest::kImportLevel) {
-      manifest::reserve_import_positions(*next);
-    }
+    if (state.position == 0) manifest::reserve_import_positions(*next);
+    ASSIGN_OR_RETURN(const bool is_committed, commit_manifest(*state.manifest, *next));
+    if (is_committed && skipped) id_skip_time_ = plan_time;
+    return {};
+  }
+
+  // Returns false if another update of `current` came first.
+  Result<bool> commit_manifest(const pb::Manifest& current, const pb::Manifest& next) {
     pb::Write write;
-    *write.mutable_update_manifest() = manifest::make_update(*state.manifest, *next);
+    *write.mutable_update_manifest() = manifest::make_update(current, next);
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
                      client_.append(std::move(write), {.deadline = make_deadline(5s)}));
-    if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
-      if (skipped) id_skip_time_ = plan_time;
-      log_changes(*state.manifest, *next);
-    } else if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
+    if (response.outcome() == pb::APPEND_OUTCOME_MANIFEST_CONFLICT) return false;
+    if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED) {
       return make_error(StatusCode::kInternal, "the log rejected a manifest: {}",
                         response.message());
     }
-    return {};
+    log_changes(current, next);
+    return true;
   }
 
   [[noreturn]] void run_garbage_collection() {

@@ -16,8 +16,7 @@ ClusterStatus read_status(simdjson::dom::element root) {
   ClusterStatus status{.commit_position = read_id(root["commit_position"]),
                        .watermark = read_id(root["watermark"]),
                        .evicted_position = read_id(root["evicted_position"])};
-  // Gateways of release 0.2.0 do not report it.
-  if (!root["first_position"].error()) status.first_position = read_id(root["first_position"]);
+  status.first_position = read_id(root["first_position"]);
   for (const simdjson::dom::element node : simdjson::dom::array(root["nodes"])) {
     status.nodes_by_name.emplace(
         std::string_view(node["name"]),

@@ -1,6 +1,5 @@
 #include "roles/controller/planner/job_tracker.h"
 
-#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/blocked_jobs.h"
@@ -38,8 +37,7 @@ void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
 }
 
 // A hot partition is one snapshot, and uploads can make it outgrow the import's plan.
-void allow_import_splits(const pb::Manifest& manifest, pb::Job& job) {
-  if (manifest.feature_level() < manifest::kImportSplitLevel) return;
+void allow_import_splits(pb::Job& job) {
   for (pb::Task& task : *job.mutable_tasks()) {
     // An attempt has IDs only for the children that were allowed at its start.
     if (task.build().is_hot() && task.has_exceeded_memory() && task.attempt_id() == 0)
@@ -201,7 +199,7 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
     if (phase == manifest::JobPhase::kWritingFiles && job->import_plan().are_files_written()) {
       add_import_tasks(manifest, *job);
     }
-    if (job->kind() == pb::JOB_KIND_IMPORT) allow_import_splits(manifest, *job);
+    if (job->kind() == pb::JOB_KIND_IMPORT) allow_import_splits(*job);
     for (pb::Task& task : *job->mutable_tasks()) {
       if (!task.has_build() || !task.has_result()) continue;
       if (is_staged(*job, task)) {

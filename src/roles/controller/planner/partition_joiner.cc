@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/task_factory.h"
 #include "cluster/routing/adjacency.h"
 #include "cluster/routing/joining.h"
@@ -57,15 +56,11 @@ class JoinRule {
 
   bool may_join(const Group& group, double max_share) const {
     return group.has_shrunk(max_rows_) ||
-           (manifest_.feature_level() >= kLargePartitionLevel &&
-            group.row_count >= kMinLargePartitionRows * group.ids.size() &&
+           (group.row_count >= kMinLargePartitionRows * group.ids.size() &&
             group.row_count <= max_share * fitting_rows_ && fits_on_replicas(group));
   }
 
  private:
-  // Search nodes of a lower level hold at most 2^26 rows in a hot partition.
-  static constexpr std::uint32_t kLargePartitionLevel = 2;
-
   bool fits_on_replicas(const Group& group) const {
     const auto has_capacity = [&](const std::string& name) {
       const auto node = pools_.get_nodes().find(name);
@@ -221,7 +216,7 @@ void PartitionJoiner::update_joins(const ClusterView& view, pb::Manifest& manife
         partition.set_peak_row_count(row_count);
       }
     }
-    if (manifest.feature_level() >= manifest::kJoinLevel) update_tier(view, tier, manifest);
+    update_tier(view, tier, manifest);
   }
 }
 

@@ -9,9 +9,8 @@ namespace {
 class JoinTest : public PlannerFixture {
  protected:
   // Gives 4 hot partitions, and then hands off most of their rows.
-  void start_and_shrink(std::uint32_t feature_level = manifest::kJoinLevel) {
+  void start_and_shrink() {
     start_with_rows(250'000);
-    edit_manifest([&](pb::Manifest& next) { next.set_feature_level(feature_level); });
     run_for_seconds(700);
     ASSERT_EQ(current.hot().partitions_size(), 4);
     request_handoff(220'000);
@@ -36,12 +35,6 @@ TEST_F(JoinTest, ShrunkenSiblingsJoinAfterTheDelayAndSplitAgain) {
   upload_rows(200'000);
   run_for_seconds(20);
   EXPECT_GT(current.hot().partitions_size(), 1);
-}
-
-TEST_F(JoinTest, NothingJoinsDuringAnUpgrade) {
-  start_and_shrink(/*feature_level=*/0);
-  run_for_seconds(2000);
-  EXPECT_EQ(current.hot().partitions_size(), 4);
 }
 
 TEST_F(JoinTest, StandbyFinishesAJoinAfterItsBuilderIsLost) {
@@ -84,7 +77,6 @@ TEST_F(ImportedJoinTest, FlatTreeJoinsInGroupsOnlyAfterItHasShrunk) {
   settings.partition_max_rows = 1'000'000;
   add_machines(4, {8, 31, 100});
   import_rows(24'000'000, 16'000'000, 150);
-  edit_manifest([](pb::Manifest& next) { next.set_feature_level(manifest::kJoinLevel); });
   settings.partition_max_rows = 4'000'000;
   planners.clear();
   run_for_seconds(700);
@@ -100,13 +92,11 @@ TEST_F(ImportedJoinTest, LargePartitionsJoinAfterAnUpgradeHasRaisedTheLimit) {
   settings.partition_max_rows = 16'000'000;
   add_machines(8, {8, 31, 1000});
   import_rows(300'000'000, 75'000'000, 150);
-  edit_manifest([](pb::Manifest& next) { next.set_feature_level(manifest::kJoinLevel); });
-  settings = {};
-  planners.clear();
   run_for_seconds(700);
   ASSERT_EQ(current.hot().partitions_size(), 6);
   ASSERT_EQ(current.cold().partitions_size(), 18);
-  edit_manifest([](pb::Manifest& next) { next.set_feature_level(kFeatureLevel); });
+  settings = {};
+  planners.clear();
   run_for_seconds(2000);
   EXPECT_EQ(current.hot().partitions_size(), 1);
   EXPECT_LE(current.cold().partitions_size(), 7);

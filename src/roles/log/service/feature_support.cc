@@ -41,7 +41,7 @@ std::uint32_t find_supported_feature_level(const pb::ClusterStatus& cluster,
         !member.is_removed() && find_status(member.name()) == cluster.nodes().end();
     if (is_unknown && cluster.leader_age_ms() <= kMaxSilenceMs) level = 0;
   }
-  return std::max(level, manifest.feature_level());
+  return std::max({level, manifest.feature_level(), kPreviousFeatureLevel});
 }
 
 Status check_reader_level(const pb::Manifest& manifest, std::uint32_t reader_level) {

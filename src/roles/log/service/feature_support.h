@@ -8,7 +8,8 @@ namespace kestrel::log {
 
 // Returns the highest level that these nodes are known to support: every log replica, every search
 // node of `manifest`, and every other node that may have run in the last 30 s. `cluster` is the
-// leader's status.
+// leader's status. The result is at least kPreviousFeatureLevel, because every process refuses
+// peers below it.
 std::uint32_t find_supported_feature_level(const pb::ClusterStatus& cluster,
                                            const pb::Manifest& manifest);
 

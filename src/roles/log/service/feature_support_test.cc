@@ -37,12 +37,12 @@ class SupportedLevelTest : public testing::Test {
 
 TEST_F(SupportedLevelTest, OldOrSilentLogReplicaBlocksTheLevel) {
   cluster.mutable_members(2)->clear_feature_level();
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
 }
 
 TEST_F(SupportedLevelTest, OldBuilderBlocksTheLevelUntilItIsSilent) {
   cluster.mutable_nodes(0)->clear_feature_level();
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
   cluster.mutable_nodes(0)->set_age_ms(31'000);
   EXPECT_EQ(find_level(), kFeatureLevel);
 }
@@ -50,14 +50,14 @@ TEST_F(SupportedLevelTest, OldBuilderBlocksTheLevelUntilItIsSilent) {
 TEST_F(SupportedLevelTest, SearchNodeOfTheManifestBlocksTheLevelEvenIfSilent) {
   cluster.mutable_nodes(1)->clear_feature_level();
   cluster.mutable_nodes(1)->set_age_ms(600'000);
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
   cluster.mutable_nodes()->RemoveLast();
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
 }
 
 TEST_F(SupportedLevelTest, NewLeaderWaitsForHeartbeatsExceptInANewCluster) {
   cluster.set_leader_age_ms(100);
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
   manifest.set_version(0);
   EXPECT_EQ(find_level(), kFeatureLevel);
 }
@@ -65,7 +65,7 @@ TEST_F(SupportedLevelTest, NewLeaderWaitsForHeartbeatsExceptInANewCluster) {
 TEST_F(SupportedLevelTest, ElectionDoesNotShortenTheWaitForAPausedMember) {
   manifest.add_members()->set_name("gateway-1");
   cluster.set_leader_age_ms(29'000);
-  EXPECT_EQ(find_level(), 0);
+  EXPECT_EQ(find_level(), kPreviousFeatureLevel);
   manifest.mutable_members(0)->set_is_removed(true);
   EXPECT_EQ(find_level(), kFeatureLevel);
   manifest.mutable_members(0)->set_is_removed(false);
