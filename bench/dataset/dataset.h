@@ -23,6 +23,7 @@ struct DatasetOptions {
   // "reference": the synthetic corpus with image IDs [0, row_count).
   // "dense-225m", "dense-750m", "dense-2250m": one partition of about row_count rows of a corpus of
   // that size.
+  // "trained", "dense-trained-750m", "dense-trained-2250m": those with synthetic::Corpus::kTrained.
   // "clustered": tight clusters of uneven size and spread, sparse IDs, 1 to 12 photos per product.
   // "fashion-mnist": up to 60,000 real images reduced by PCA, one per product. It needs the Debian
   // package dataset-fashion-mnist.
