@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "index/common/hit_collector.h"
+#include "index/common/segment_index.h"
 
 namespace kestrel::index {
 
@@ -12,6 +12,11 @@ inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
   if (query.goal == SearchGoal::kBestMatch && std::isfinite(hits.get_best_score()))
     query.min_score = std::max(query.min_score, std::nextafter(hits.get_best_score(), INFINITY));
   return query;
+}
+
+// True if SearchGoal::kBestMatch must follow the SearchGoal::kHits of `target`.
+inline bool needs_best_match(const SearchTarget& target, const HitCollector& hits) {
+  return target.status.ok() && hits.get_best_score() < target.sufficient_best_score;
 }
 
 // Returns a SearchTarget::sufficient_best_score. is_covered(best_score) tells whether the finished

@@ -73,4 +73,11 @@ class WorkBudget {
 Status make_work_limit_error(WorkUnits spent_work, WorkUnits allowance);
 inline bool is_work_limit_error(const Status& status) { return absl::IsAborted(status); }
 
+// Returns a budget that fails with that error beyond `max_work`.
+inline WorkBudget make_limited_budget(WorkUnits max_work) {
+  return WorkBudget(Deadline::max(), [max_work](WorkUnits work) {
+    return work > max_work ? make_work_limit_error(work, max_work) : Status();
+  });
+}
+
 }  // namespace kestrel::index

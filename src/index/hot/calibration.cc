@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "index/common/planted_matches.h"
 #include "index/hot/graph_search.h"
 #include "index/hot/row_scanner.h"
 #include "index/hot/search_planner.h"
@@ -73,7 +72,6 @@ constexpr std::size_t kSamplesPerNewSample = 32;
 constexpr std::size_t kSamplesPerPlantedRow = 3;
 // In a smaller index, the planner replaces any walk beyond the ordinary one with a scan.
 constexpr std::size_t kMinPlantedRowCount = 8192;
-constexpr float kMatchEffortPerLevel = 1.3F;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
@@ -81,12 +79,6 @@ Vector get_row_vector(const IndexData& data, const StoredRow& row) {
 
 index::WorkUnits get_max_work(const IndexData& data) {
   return kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
-}
-
-index::WorkBudget make_sample_budget(const IndexData& data) {
-  return index::WorkBudget(Deadline::max(), [max_work = get_max_work(data)](index::WorkUnits work) {
-    return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
-  });
 }
 
 struct SampleQuery {
@@ -100,7 +92,7 @@ struct SampleQuery {
 struct ExactSearch {
   ExactSearch(const IndexData& data, const SampleQuery& sample_query)
       : sample(sample_query),
-        budget(make_sample_budget(data)),
+        budget(index::make_limited_budget(get_max_work(data))),
         matcher(data, query, scorer, hits) {}
 
   const SampleQuery sample;
@@ -350,27 +342,16 @@ std::vector<Vector> draw_planted_rows(const IndexData& data, std::size_t seed) {
   return vectors;
 }
 
-std::size_t plant_row(const IndexData& data, std::span<const Vector> rows, std::size_t row_index) {
-  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
-  index::SearchQuery query{
-      .view = {.read_position = data.rows.read_field(data.rows.size() - 1, kPosition)},
-      .visibility = &visibility,
-      .includes_delisted = true};
-  return index::measure_match_level(rows, row_index, [&](const Vector& vector, std::size_t level) {
-    index::WorkBudget budget = make_sample_budget(data);
-    query.vector = vector;
-    query.budget = &budget;
-    index::HitCollector hits(query.limit, query.group_by_product);
+index::PlantedRow plant_row(const IndexData& data, std::span<const Vector> rows,
+                            std::size_t row_index) {
+  const LogPosition read_position = data.rows.read_field(data.rows.size() - 1, kPosition);
+  const auto run_search = [&](index::SearchQuery query, float match_effort,
+                              index::SearchTarget& target, index::HitCollector& hits) {
+    query.view.read_position = read_position;
     index::SearchStatistics statistics;
-    index::SearchTarget target{};
-    search_index(data, query, data.calibration.load(), std::pow(kMatchEffortPerLevel, level),
-                 target, hits, statistics);
-    return target.status.ok() ? hits.get_best_score() : INFINITY;
-  });
-}
-
-float select_match_effort(const std::deque<std::size_t>& levels) {
-  return std::pow(kMatchEffortPerLevel, index::select_match_level({levels.begin(), levels.end()}));
+    search_index(data, query, data.calibration.load(), match_effort, target, hits, statistics);
+  };
+  return index::plant_row(rows, row_index, get_max_work(data), run_search);
 }
 
 }  // namespace
@@ -394,18 +375,18 @@ OnlineCalibrator::OnlineCalibrator(IndexData& data)
       sampled_node_count_(initial_node_count_) {
   const std::vector<Vector> rows = draw_planted_rows(data, 0);
   for (std::size_t index = 0; index < rows.size(); ++index)
-    match_levels_.push_back(plant_row(data, rows, index));
-  data.match_effort = select_match_effort(match_levels_);
+    planted_rows_.push_back(plant_row(data, rows, index));
+  data.match_effort = index::select_match_effort(planted_rows_);
 }
 
 void OnlineCalibrator::update_match_effort(std::size_t sample_index) {
   const std::vector<Vector> rows = draw_planted_rows(data_, sample_index + 1);
   if (rows.empty()) return;
-  const std::size_t level = plant_row(data_, rows, 0);
+  const index::PlantedRow planted_row = plant_row(data_, rows, 0);
   const std::lock_guard lock(mutex_);
-  match_levels_.push_back(level);
-  if (match_levels_.size() > index::kPlantedRowCount) match_levels_.pop_front();
-  data_.match_effort = select_match_effort(match_levels_);
+  planted_rows_.push_back(planted_row);
+  if (planted_rows_.size() > index::kPlantedRowCount) planted_rows_.erase(planted_rows_.begin());
+  data_.match_effort = index::select_match_effort(planted_rows_);
 }
 
 void OnlineCalibrator::update_calibration() {

@@ -10,6 +10,7 @@
 #include <deque>
 #include <mutex>
 
+#include "index/common/planted_matches.h"
 #include "index/hot/index_data.h"
 
 namespace kestrel::hot {
@@ -55,7 +56,7 @@ class OnlineCalibrator {
   std::size_t sample_count_ = 0;
   std::size_t new_sample_count_ = 0;  // Since the last selection.
   std::deque<CalibrationSample> recent_samples_;
-  std::deque<std::size_t> match_levels_;  // Of the most recently planted rows.
+  std::vector<index::PlantedRow> planted_rows_;  // The most recent ones.
 };
 
 }  // namespace kestrel::hot

@@ -55,6 +55,9 @@ constexpr float kMaxUnalignedGain = 0.5F;
 constexpr float kAlignedGain = 0.75F;
 constexpr float kLayerScanWorkPerWalkWork = 2;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
+// See predict_remaining_work. A walk costs as much as a scan if it expands about 3% of the nodes.
+constexpr std::size_t kMaxSampledNodeCount = 1024;
+constexpr std::size_t kNodesPerSampledNode = 32;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
 constexpr std::size_t kMaxBufferBytesPerWorkUnit = 4;
@@ -118,6 +121,30 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
     matcher_.charge_work(work - std::exchange(charged_work_, work));
   }
   return has_converged;
+}
+
+index::WorkUnits GraphSearch::predict_remaining_work() {
+  if (!std::isfinite(limits_.bound)) return 0;
+  const graph::Layer& layer = matcher_.get_data().get_bottom_layer();
+  const std::size_t node_count = layer.nodes.size();
+  const std::size_t sample_count =
+      std::min(kMaxSampledNodeCount, node_count / kNodesPerSampledNode + 1);
+  std::array<std::uint32_t, kMaxSampledNodeCount> indexes;
+  std::array<float, kMaxSampledNodeCount> cosines;
+  for (std::size_t rank = 0; rank < sample_count; ++rank)
+    indexes[rank] = rank * node_count / sample_count;
+  simd::gather_cosines(matcher_.get_components(), layer.vectors.data(),
+                       {indexes.data(), sample_count}, cosines.data());
+  matcher_.charge_work(sample_count * kVisitedNodeCost);
+  const float edge_length = std::min(walk_->get_mean_edge_length(), limits_.bound);
+  const float min_cosine = graph::convert_to_cosine(std::max(
+      limits_.covered_distance,
+      limits_.bound + limits_.radius_weight * limits_.max_radius + limits_.margin * edge_length));
+  const std::size_t near_count = std::count_if(cosines.begin(), cosines.begin() + sample_count,
+                                               [=](float cosine) { return cosine > min_cosine; });
+  const std::size_t hop_count = near_count * node_count / sample_count;
+  const std::size_t past_count = walk_->get_hop_count();
+  return (hop_count - std::min(hop_count, past_count)) * charged_work_ / (past_count + 1);
 }
 
 bool GraphSearch::run_step() {
@@ -345,7 +372,9 @@ bool GraphSearch::start_match_walk() {
   if (is_seeking_match_ || match_effort_ == 0) return false;
   // Outside a tight cluster, a match is as far from other nodes as the query is.
   match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
-  if (matcher_.get_query().goal == index::SearchGoal::kHits) return false;
+  // If photos differ in the query's direction, the other hits need the longer walk too.
+  if (matcher_.get_query().goal == index::SearchGoal::kHits && estimate_match_offset() == 0)
+    return false;
   is_seeking_match_ = true;
   update_limits();
   min_deferring_gain_ = 0;
@@ -389,6 +418,7 @@ float GraphSearch::compute_match_distance(float best_score) const {
 }
 
 float GraphSearch::find_sufficient_best_score() const {
+  if (is_seeking_match_) return matcher_.get_collector().get_best_score();
   return index::find_sufficient_best_score([&](float best_score) {
     // The walk has expanded the nodes within its bound, and opened the groups of may_hold_hit.
     return compute_match_distance(best_score) <= limits_.bound &&

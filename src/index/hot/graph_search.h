@@ -24,7 +24,8 @@ namespace kestrel::hot {
 // Borrows its arguments.
 class GraphSearch {
  public:
-  // `match_effort` scales the walk for an isolated match. At 0, only the margin counts.
+  // `match_effort` scales the walk for an isolated match. At 0, only the margin counts. See
+  // index/common/planted_matches.h.
   GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort = 0);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
@@ -45,6 +46,9 @@ class GraphSearch {
   bool is_seeking_match() const { return is_seeking_match_; }
   // See index::SearchTarget. Requires that the search has converged.
   float find_sufficient_best_score() const;
+  // Estimates the work until the walk converges under its current limits, from a sample of the
+  // nodes. Charges that sample. Returns 0 without a bound.
+  index::WorkUnits predict_remaining_work();
   // Of any node so far, whether or not its rows pass the filters.
   float get_nearest_distance() const { return walk_->get_nearest_distance(); }
 

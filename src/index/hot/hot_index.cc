@@ -8,7 +8,6 @@
 #include "base/bytes.h"
 #include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
-#include "index/common/search_goal.h"
 #include "index/hot/calibration.h"
 #include "index/hot/change_applier.h"
 #include "index/hot/crowded_groups.h"
@@ -328,7 +327,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        index::HitCollector& hits) {
   index::SearchStatistics statistics;
   const float widening = index::compute_page_widening(query.excluded_product_ids.size());
-  index::SearchQuery target_query = index::apply_goal(query, hits);
+  index::SearchQuery target_query = query;
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     const auto guard = data.epochs.enter_read();

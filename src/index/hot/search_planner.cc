@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 
+#include "index/common/search_goal.h"
 #include "index/hot/graph_search.h"
 #include "index/hot/row_scanner.h"
 
@@ -19,6 +20,8 @@ constexpr WorkUnits kMinGraphWork = 25'000;
 constexpr double kFilterExponent = 0.55;
 // If the typical graph search costs more than the scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
+// A walk that has cost this fraction of the scan continues only while its rest is cheaper than it.
+constexpr WorkUnits kScanWorkPerPredictingWork = 16;
 // Under a merchant cap, every large cluster of one merchant interrupts a walk. A scan applies each
 // merchant's bound, and takes over once the interruptions have cost this much for each row.
 constexpr WorkUnits kMaxInterruptedWorkPerRow = 5;
@@ -142,9 +145,8 @@ class IndexSearch {
   }
 
   void declare_far_work(const GraphSearch& search) {
-    if (matcher_.get_spent_work() < kPredictionWorkFactor * get_typical_graph_work()) return;
-    may_declare_work_ = false;
-    if (is_far_query(search)) declare_work(query_, get_scan_work() / kScanWorkPerFarWork);
+    if (std::exchange(may_declare_work_, false) && is_far_query(search))
+      declare_work(query_, get_scan_work() / kScanWorkPerFarWork);
   }
 
   // Returns 0 if the scan is cheaper for any query.
@@ -226,7 +228,9 @@ class IndexSearch {
       matcher_.offer_copies(*vector_id, data_.get_vector_rows(*vector_id));
     }
     // Counting the visible rows pays off only if they are few, and the search costs more.
-    WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
+    WorkUnits work_limit =
+        kMinGraphWork + std::min(data_.merchants.get_list_count() * kListedMerchantCost,
+                                 get_scan_work() / kScanWorkPerPredictingWork);
     bool has_converged = false;
     while (!has_converged && !matcher_.is_stopped() &&
            matcher_.get_spent_work() <
@@ -236,9 +240,17 @@ class IndexSearch {
       is_out_of_memory_ = search.is_out_of_memory();
       if (is_out_of_memory_) return true;
       if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
-      if (!has_converged && may_declare_work_) declare_far_work(search);
-      if (search.is_seeking_match() && !is_far_query(search))
+      const bool prefers_scan = !has_converged &&
+                                work_limit >= get_scan_work() / kScanWorkPerPredictingWork &&
+                                search.predict_remaining_work() > get_scan_work();
+      const bool is_long =
+          matcher_.get_spent_work() >= kPredictionWorkFactor * get_typical_graph_work();
+      if (!has_converged && (is_long || prefers_scan)) declare_far_work(search);
+      if (search.is_seeking_match() && query_.goal == index::SearchGoal::kHitsAndBestMatch &&
+          !is_far_query(search)) {
         matcher_.set_discount(kMatchDiscountBits);
+      }
+      if (prefers_scan) break;
       work_limit *= 2;
     }
     statistics_.distance_count += search.get_distance_count();
@@ -302,7 +314,8 @@ void search_index(const IndexData& data, const index::SearchQuery& query,
                   const Calibration& calibration, float match_effort, index::SearchTarget& target,
                   index::HitCollector& hits, index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
-  RowMatcher matcher(data, query, scorer, hits);
+  const index::SearchQuery goal_query = index::apply_goal(query, hits);
+  RowMatcher matcher(data, goal_query, scorer, hits);
   IndexSearch search(matcher, calibration, match_effort, target.routing_gap <= 0, statistics);
   search.run_search();
   target.status = search.get_status();

@@ -1,9 +1,9 @@
 // Chooses between the graph and the scans for one index.
 //
 // The cost of each scan is about known, and the share of rows that pass the filters predicts that
-// of the graph search. But those rows may all be far from the query. So a graph search runs only
-// until it has cost as much as the cheapest scan, which then takes over: at most twice the better
-// plan.
+// of the graph search. But those rows may all be far from the query. So a long graph search
+// samples the nodes within its limits, and the cheapest scan takes over if the rest of the walk
+// would cost more. It also does once the walk has cost as much as the scan.
 #pragma once
 
 #include "index/common/segment_index.h"

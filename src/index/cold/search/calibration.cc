@@ -29,7 +29,7 @@ constexpr float kMinFilteredShare = 0.7F;  // Of cell_width.
 constexpr std::size_t kMinFilteredRowCount = 1'000'000;
 // The filtered and the far class have a probe in only one of this many samples.
 constexpr std::size_t kRareClassInterval = 3;
-constexpr float kWidthPerMatchLevel = 1.2F;
+constexpr float kMatchWidthExponent = 0.7F;
 constexpr int kBisectionCount = 5;
 // A sample reads this many rows, from a range of the file that spans a few cells.
 constexpr std::size_t kLocalRowCount = 8;
@@ -45,8 +45,6 @@ struct Probe {
   float min_score = -1;
   bool is_filtered = false;
   bool is_secondary = false;  // See search_with_widths.
-  // Otherwise the widths must suffice for a query with a near match, which scans no further.
-  bool seeks_match = false;
   std::size_t expected_count = 0;
   float best_expected_score = 0;
   float worst_expected_score = 0;
@@ -95,42 +93,44 @@ class Calibrator {
       widths.far_width = kMinWidths.far_width;
       RETURN_IF_ERROR(raise_width(&Sample::far_query, &ScanWidths::far_width, widths));
     }
-    ASSIGN_OR_RETURN(const std::size_t level, find_match_level(widths));
-    return widen_for_matches(widths, level);
+    ASSIGN_OR_RETURN(const float match_effort, find_match_effort(widths));
+    return widen_for_matches(widths, match_effort);
   }
 
- private:
-  static ScanWidths widen_for_matches(ScanWidths widths, std::size_t level) {
-    for (float* width :
-         {&widths.cell_width, &widths.secondary_width, &widths.filtered_width, &widths.far_width}) {
-      *width *= std::pow(kWidthPerMatchLevel, level);
-    }
-    return widths;
-  }
-
-  Result<std::size_t> find_match_level(ScanWidths widths) const {
+  Result<float> find_match_effort(ScanWidths widths) const {
     std::vector<Vector> rows(index::kPlantedRowCount);
     for (std::size_t index = 0; index < rows.size(); ++index) {
       ASSIGN_OR_RETURN(const std::vector<StoredRow> local_rows, read_local_rows(~index));
       rows[index] = decode_half_vector(local_rows[0].vector);
       normalize_in_place(rows[index]);
     }
-    std::vector<std::size_t> levels(rows.size());
+    std::vector<index::PlantedRow> planted_rows(rows.size());
     RETURN_IF_ERROR(run_parallel_tasks(thread_count_, rows.size(), [&](std::size_t index) {
       Status status;
-      const auto find_best_score = [&](const Vector& vector, std::size_t level) {
-        const Probe probe{.vector = vector, .seeks_match = true};
-        index::HitCollector hits(probe.limit, true);
-        const Result<bool> is_complete =
-            search_within_allowance(probe, widen_for_matches(widths, level), hits);
-        status.Update(is_complete.status());
-        return is_complete.value_or(false) ? hits.get_best_score() : INFINITY;
+      const auto run_search = [&](const index::SearchQuery& query, float match_effort,
+                                  index::SearchTarget& target, index::HitCollector& hits) {
+        target.index = &segment_;
+        search_with_widths(query, widen_for_matches(widths, match_effort),
+                           std::min(match_effort, 1.0F), target, hits);
+        if (!index::is_work_limit_error(target.status)) status.Update(target.status);
       };
-      levels[index] = index::measure_match_level(rows, index, find_best_score);
+      planted_rows[index] = index::plant_row(rows, index, get_allowance(), run_search);
       return status;
     }));
-    return index::select_match_level(std::move(levels));
+    return index::select_match_effort(planted_rows);
   }
+
+ private:
+  // An effort above 1 makes up for cells whose extents overstate their distances.
+  static ScanWidths widen_for_matches(ScanWidths widths, float match_effort) {
+    for (float* width :
+         {&widths.cell_width, &widths.secondary_width, &widths.filtered_width, &widths.far_width}) {
+      *width *= std::pow(std::max(match_effort, 1.0F), kMatchWidthExponent);
+    }
+    return widths;
+  }
+
+  index::WorkUnits get_allowance() const { return 1'000'000 + kMaxWorkPerRow * row_count_; }
 
   // Leaves both distances 0 if random vectors are not clearly farther than the other queries.
   void describe_far_queries(ScanWidths& widths) const {
@@ -230,16 +230,16 @@ class Calibrator {
                              .min_score = probe.min_score,
                              .budget = budget};
     if (probe.excluded_product_id) query.excluded_product_ids = {&*probe.excluded_product_id, 1};
-    return search_with_widths(query, segment_, widths, probe.is_secondary, probe.seeks_match, hits);
+    index::SearchTarget target{&segment_, probe.is_secondary ? kUnboundedDistance : 0};
+    // The widths must suffice for a query with a near match, which scans no further.
+    search_with_widths(query, widths, /*match_effort=*/0, target, hits);
+    return target.status;
   }
 
   // Returns false if the search was truncated.
   Result<bool> search_within_allowance(const Probe& probe, ScanWidths widths,
                                        index::HitCollector& hits) const {
-    const index::WorkUnits allowance = 1'000'000 + kMaxWorkPerRow * row_count_;
-    index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
-      return work <= allowance ? Status() : index::make_work_limit_error(work, allowance);
-    });
+    index::WorkBudget budget = index::make_limited_budget(get_allowance());
     const Status status = search_probe(probe, widths, &budget, hits);
     if (index::is_work_limit_error(status)) return false;
     RETURN_IF_ERROR(status);
@@ -327,6 +327,14 @@ class Calibrator {
 Result<ScanWidths> calibrate_scan_widths(const ColdSegment& segment, std::size_t thread_count) {
   if (is_scanned_exhaustively(segment.get_file())) return kMaxWidths;
   return Calibrator(segment, thread_count).find_widths();
+}
+
+Result<float> calibrate_match_effort(const ColdSegment& segment, std::size_t thread_count) {
+  const SegmentFile& file = segment.get_file();
+  if (file.resident.signs.size() * index::kScannedCodeCost <= index::kCheapMatchWork) return 1;
+  ASSIGN_OR_RETURN(const float match_effort,
+                   Calibrator(segment, thread_count).find_match_effort(file.header.scan_widths));
+  return std::min(match_effort, 1.0F);
 }
 
 }  // namespace kestrel::cold

@@ -16,4 +16,8 @@ inline bool is_scanned_exhaustively(const SegmentFile& file) {
 // depend on `thread_count`.
 Result<ScanWidths> calibrate_scan_widths(const ColdSegment& segment, std::size_t thread_count);
 
+// Returns the SegmentFile::match_effort for the segment's widths. It is at most 1, because the
+// widths already include any more that planted matches need.
+Result<float> calibrate_match_effort(const ColdSegment& segment, std::size_t thread_count);
+
 }  // namespace kestrel::cold

@@ -112,11 +112,10 @@ float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distanc
   const float copy_excess = copy_share * squared_offset + nearness * nearness * cross_term +
                             2 * max_offset * kIdenticalDistance;
   const float node_distance = max_distance + std::max(excess, copy_excess);
-  if (!margins_.bounds_best_hit) return node_distance;
   // Those margins assume an angle. A product's photos may differ exactly in the query's direction,
-  // so the best hit gets the triangle inequality.
-  return std::max(node_distance,
-                  extend_distance(std::min(predict_best_distance(), max_distance), max_offset));
+  // so the best hit gets the triangle inequality, as far as the match effort allows.
+  return std::max(node_distance, extend_distance(std::min(predict_best_distance(), max_distance),
+                                                 margins_.best_hit_offset_share * max_offset));
 }
 
 void CodeScanner::update_margins() {

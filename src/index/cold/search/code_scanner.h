@@ -29,8 +29,8 @@ inline float extend_distance(float distance, float offset) {
 struct MarginFactors {
   float nodes;  // Of the first stage, and for the offsets of members.
   float rows;   // The deviation of a row's estimate, which decides whether the row is read.
-  // False while the scan widths are calibrated, whose probes have a work allowance.
-  bool bounds_best_hit;
+  // The best hit may lie toward the query from its node by this share of a member's offset.
+  float best_hit_offset_share;
 };
 
 // Borrows its reference arguments for one pass of a search. Not thread-safe.

@@ -20,16 +20,26 @@ Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
     RETURN_IF_ERROR(calibrate_file(file, kConversionThreadCount));
   }
   file.pages.bypass_page_cache();
+  ASSIGN_OR_RETURN(file.match_effort,
+                   calibrate_listed_rows(file, kConversionThreadCount, calibrate_match_effort));
   return std::make_unique<ColdSegment>(std::move(file));
 }
 
-Status ColdSegment::calibrate_file(SegmentFile& file, std::size_t thread_count) {
+template <typename T>
+Result<T> ColdSegment::calibrate_listed_rows(SegmentFile& file, std::size_t thread_count,
+                                             Result<T> (*calibrate_segment)(const ColdSegment&,
+                                                                            std::size_t)) {
   auto delisted_masks = std::exchange(file.resident.delisted_masks, {});
   ColdSegment listed_segment(std::move(file));
-  const Result<ScanWidths> widths = calibrate_scan_widths(listed_segment, thread_count);
+  Result<T> result = calibrate_segment(listed_segment, thread_count);
   file = std::move(listed_segment.file_);
   file.resident.delisted_masks = std::move(delisted_masks);
-  ASSIGN_OR_RETURN(file.header.scan_widths, widths);
+  return result;
+}
+
+Status ColdSegment::calibrate_file(SegmentFile& file, std::size_t thread_count) {
+  ASSIGN_OR_RETURN(file.header.scan_widths,
+                   calibrate_listed_rows(file, thread_count, calibrate_scan_widths));
   return {};
 }
 

@@ -43,6 +43,11 @@ class ColdSegment final : public index::SegmentIndex {
   SegmentMasks& get_masks() { return masks_; }
 
  private:
+  // Calls `calibrate_segment` as if no row of `file` were delisted.
+  template <typename T>
+  static Result<T> calibrate_listed_rows(SegmentFile& file, std::size_t thread_count,
+                                         Result<T> (*calibrate_segment)(const ColdSegment&,
+                                                                        std::size_t));
   void remove_masked_entries(std::vector<LookupEntry>& entries, LogPosition read_position,
                              index::WorkBudget* budget) const;
   Result<std::vector<ImageRow>> list_images(LookupKind kind, std::uint64_t key,

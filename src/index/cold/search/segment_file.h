@@ -44,6 +44,8 @@ struct SegmentFile {
   PageFile pages;
   SegmentHeader header;
   ResidentSections resident;
+  // See index/common/planted_matches.h. The file does not store it: ColdSegment::open derives it.
+  float match_effort = 1;
 };
 
 }  // namespace kestrel::cold

@@ -55,26 +55,34 @@ float get_scan_effort(const SearchQuery& query) {
   return query.effort < 1 ? std::pow(query.effort, 0.125F) : query.effort;
 }
 
+struct ScanSettings {
+  ScanWidths widths;
+  float match_effort;
+};
+
+// The triangle inequality for the members of nodes doubles the cost of a dense segment's scan, so
+// its share of their offsets falls faster than the match effort.
+float get_offset_share(float match_effort) { return match_effort * match_effort; }
+
 MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive, float match_effort) {
-  const bool bounds_best_hit = match_effort > 0;
-  if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor, bounds_best_hit};
-  return {get_scan_effort(query), query.effort, bounds_best_hit};
+  if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor, 1};
+  return {get_scan_effort(query), query.effort, get_offset_share(match_effort)};
 }
 
 // The state of one target in one pass.
 struct SegmentSearch {
   SegmentSearch(const SearchQuery& query, const simd::CentroidQuery& centroid_query,
                 SearchTarget& target, std::uint32_t target_index,
-                std::optional<ScanWidths> trial_widths, float match_effort, bool shares_bound,
-                CandidatePool& pool)
+                std::optional<ScanSettings> trial_settings, bool shares_bound, CandidatePool& pool)
       : target(target),
         pool(pool),
         index(*static_cast<const ColdSegment*>(target.index)),
         file(index.get_file()),
         is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
-        widths(trial_widths.value_or(file.header.scan_widths)),
+        widths(trial_settings ? trial_settings->widths : file.header.scan_widths),
+        match_effort(trial_settings ? trial_settings->match_effort : file.match_effort),
         goal(query.goal),
-        match_weight(is_exhaustive ? 0 : kMatchOffsetWeight * match_effort),
+        match_weight(is_exhaustive ? 0 : kMatchOffsetWeight * query.effort * match_effort),
         filter(index, query),
         source(file, query, target_index, filter, pool),
         scanner(file, query, choose_margins(query, is_exhaustive, match_effort), filter, source,
@@ -119,7 +127,7 @@ struct SegmentSearch {
                                     distance, kMaxOffsetPerBestDistance * best_distance);
     // A product whose photos differ in the query's direction has rows beyond its cell's estimate.
     const float product_distance =
-        match_weight > 0 ? extend_distance(distance, scanner.get_max_scored_offset()) : 0;
+        extend_distance(distance, get_offset_share(match_effort) * scanner.get_max_scored_offset());
     return std::min(std::max(distance + match_weight * offset, product_distance),
                     kUnboundedDistance);
   }
@@ -165,6 +173,7 @@ struct SegmentSearch {
   const SegmentFile& file;
   const bool is_exhaustive;
   const ScanWidths widths;
+  const float match_effort;
   const index::SearchGoal goal;
   const float match_weight;
   const SegmentFilter filter;
@@ -181,11 +190,10 @@ struct SegmentSearch {
 class Search {
  public:
   Search(const SearchQuery& query, std::span<SearchTarget> targets, index::HitCollector& hits,
-         std::optional<ScanWidths> trial_widths, float match_effort)
+         std::optional<ScanSettings> trial_settings)
       : query_(query),
         targets_(targets),
-        trial_widths_(trial_widths),
-        match_effort_(match_effort),
+        trial_settings_(trial_settings),
         scorer_(query.vector),
         centroid_query_(simd::quantize_vector(encode_half_vector(query.vector))),
         hits_(hits),
@@ -222,7 +230,7 @@ class Search {
       if (!charge_budget()) return;
       if (!target.status.ok()) continue;
       start_segment(segments_.emplace_back(query_, centroid_query_, target, segments_.size(),
-                                           trial_widths_, match_effort_, shares_bound_, pool_));
+                                           trial_settings_, shares_bound_, pool_));
     }
     while (true) {
       while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
@@ -386,7 +394,7 @@ class Search {
       nearest->scanner.scan_queued_cells();
       // A search without seeds scans further while its bound is in the pipeline. Calibration must
       // not rely on that.
-      if (trial_widths_) nearest->scanner.drain_pipeline();
+      if (trial_settings_) nearest->scanner.drain_pipeline();
     }
     return true;
   }
@@ -456,8 +464,9 @@ class Search {
       if (scores.cosines[slot] >= min_cosine) {
         near_rows.push_back({scores.cosines[slot], read_index, slot});
       }
-      if (trial_widths_ && std::ranges::binary_search(query_.excluded_product_ids,
-                                                      format.read_fields(page, slot)[kProductId])) {
+      if (trial_settings_ &&
+          std::ranges::binary_search(query_.excluded_product_ids,
+                                     format.read_fields(page, slot)[kProductId])) {
         scores.cosines[slot] = kLowestScore;
       }
     }
@@ -495,7 +504,7 @@ class Search {
   void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
                      float min_source_score) const {
     if (segment.is_listed || segment.is_exhaustive || segment.chunks) return;
-    if (trial_widths_ && segment.target.routing_gap > 0) return;
+    if (trial_settings_ && segment.target.routing_gap > 0) return;
     const RowFormat& format = segment.file.header.row_format;
     for (std::size_t block = 0; block < format.get_blocks_per_page(); ++block) {
       const auto cosines = std::span(scores.cosines).subspan(block * kRowsPerBlock, kRowsPerBlock);
@@ -506,8 +515,7 @@ class Search {
 
   const SearchQuery& query_;
   const std::span<SearchTarget> targets_;
-  const std::optional<ScanWidths> trial_widths_;
-  const float match_effort_;
+  const std::optional<ScanSettings> trial_settings_;
   const index::Scorer scorer_;
   const simd::CentroidQuery centroid_query_;
   index::HitCollector& hits_;
@@ -529,14 +537,13 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
                                  index::HitCollector& hits) {
   SearchQuery widened_query = index::apply_goal(query, hits);
   widened_query.effort *= index::compute_page_widening(query.excluded_product_ids.size());
-  return Search(widened_query, targets, hits, std::nullopt, widened_query.effort).run_passes();
+  return Search(widened_query, targets, hits, std::nullopt).run_passes();
 }
 
-Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,
-                          bool is_secondary, bool seeks_match, index::HitCollector& hits) {
-  SearchTarget target{&segment, is_secondary ? kUnboundedDistance : 0};
-  Search(query, {&target, 1}, hits, widths, seeks_match ? 1 : 0).run_passes();
-  return target.status;
+void search_with_widths(const SearchQuery& query, ScanWidths widths, float match_effort,
+                        SearchTarget& target, index::HitCollector& hits) {
+  const SearchQuery goal_query = index::apply_goal(query, hits);
+  Search(goal_query, {&target, 1}, hits, ScanSettings{widths, match_effort}).run_passes();
 }
 
 }  // namespace kestrel::cold

@@ -23,11 +23,11 @@ index::SearchStatistics search_segments(const index::SearchQuery& query,
                                         std::span<index::SearchTarget> targets,
                                         index::HitCollector& hits);
 
-// For calibration: searches with other widths than the segment's, and ignores the edges of
-// excluded products, which would lead straight to their neighbors. If `is_secondary`, skips the
-// nearest cells and the edges. The further scan for the best match runs only if `seeks_match`.
-Status search_with_widths(const index::SearchQuery& query, const ColdSegment& segment,
-                          ScanWidths widths, bool is_secondary, bool seeks_match,
-                          index::HitCollector& hits);
+// For calibration: searches with other settings than the segment's, and ignores the edges of
+// excluded products, which would lead straight to their neighbors. For a target with a routing gap,
+// skips the nearest cells and the edges. A `match_effort` of 0 disables every rule for the best
+// match.
+void search_with_widths(const index::SearchQuery& query, ScanWidths widths, float match_effort,
+                        index::SearchTarget& target, index::HitCollector& hits);
 
 }  // namespace kestrel::cold

@@ -1,0 +1,132 @@
+// The cost check: measures the work, CPU time and misses of each class of searches on one dense
+// partition, whose file hot_benchmark or cold_benchmark has built. Prints JSON Lines.
+#include <CLI/CLI.hpp>
+
+#include "base/parallel_tasks.h"
+#include "index/cold/search/segment_search.h"
+#include "index/hot/hot_index.h"
+#include "search_cost/query_classes.h"
+
+namespace kestrel::search_cost {
+namespace {
+
+constexpr float kTieTolerance = 1e-4F;
+
+const std::map<std::string, Method> kMethodsByName = {{"hits", Method::kHits},
+                                                      {"one-step", Method::kOneStep},
+                                                      {"two-steps", Method::kTwoSteps},
+                                                      {"exhaustive", Method::kExhaustive}};
+
+struct Options {
+  dataset::DatasetOptions dataset{
+      .query_count = 500, .query_seed = 1, .thread_count = std::thread::hardware_concurrency()};
+  std::string tier;
+  std::string index_path;
+  std::uint64_t corpus_row_count = 0;
+  std::vector<std::string> class_names = {"match", "no-match", "planted"};
+  std::vector<std::string> method_names = {"hits", "one-step", "two-steps"};
+};
+
+struct Case {
+  Query query;
+  std::vector<index::Hit> expected_hits;
+};
+
+Status measure_cases(std::span<const Case> cases, MeasuredIndex measured,
+                     std::string_view class_name, const std::string& method_name,
+                     std::size_t thread_count) {
+  std::vector<Answer> answers(cases.size());
+  RETURN_IF_ERROR(run_parallel_tasks(thread_count, cases.size(), [&](std::size_t index) -> Status {
+    ASSIGN_OR_RETURN(answers[index],
+                     search_index(measured, cases[index].query, kMethodsByName.at(method_name)));
+    return {};
+  }));
+  const auto compute_mean = [&](const auto& get_value) {
+    double sum = 0;
+    for (std::size_t index = 0; index < cases.size(); ++index)
+      sum += get_value(answers[index], cases[index].expected_hits);
+    return sum / cases.size();
+  };
+  const auto compute_recall = [](const Answer& answer, std::span<const index::Hit> expected) {
+    if (expected.empty()) return 1.0;
+    const double found_count = std::ranges::count_if(answer.hits, [&](const index::Hit& hit) {
+      return hit.score >= expected.back().score - kTieTolerance;
+    });
+    return found_count / expected.size();
+  };
+  const auto lacks_best_match = [](const Answer& answer, std::span<const index::Hit> expected) {
+    return !expected.empty() && answer.hits.at(0).score < expected[0].score - kTieTolerance;
+  };
+  fmt::print(R"({{"class": "{}", "method": "{}", "cpu_us": {:.0f}, "charged_us": {:.0f}, )"
+             R"("distances": {:.0f}, "reads": {:.1f}, "second_steps": {:.2f}, "recall": {:.4f}, )"
+             R"("missing_best_share": {:.4f}}})"
+             "\n",
+             class_name, method_name,
+             compute_mean([](auto& answer, auto&) { return answer.cpu_us; }),
+             compute_mean([](auto& answer, auto&) { return 1e-3 * answer.work; }),
+             compute_mean([](auto& answer, auto&) { return answer.statistics.distance_count; }),
+             compute_mean([](auto& answer, auto&) { return answer.statistics.page_read_count; }),
+             compute_mean([](auto& answer, auto&) { return answer.has_second_step; }),
+             compute_mean(compute_recall), compute_mean(lacks_best_match));
+  std::fflush(stdout);
+  return {};
+}
+
+Result<std::unique_ptr<index::SegmentIndex>> open_index(const Options& options) {
+  if (options.tier == "cold") return cold::ColdSegment::open(options.index_path);
+  return hot::HotIndex::load_snapshot(options.index_path, options.dataset.thread_count);
+}
+
+Status run_benchmark(const Options& options) {
+  const auto start_time = Clock::now();
+  ASSIGN_OR_RETURN(const auto index, open_index(options));
+  fmt::print("{{\"load_seconds\": {:.2f}}}\n",
+             std::chrono::duration<double>(Clock::now() - start_time).count());
+  const MeasuredIndex measured{
+      index.get(), options.tier == "cold" ? cold::search_segments : hot::search_indexes};
+  ASSIGN_OR_RETURN(const auto partition,
+                   dataset::DensePartition::create(options.corpus_row_count, options.dataset));
+  const std::size_t thread_count = options.dataset.thread_count;
+  for (const std::string& class_name : options.class_names) {
+    std::vector<Case> cases(options.dataset.query_count);
+    RETURN_IF_ERROR(run_parallel_tasks(thread_count, cases.size(), [&](auto index) -> Status {
+      ASSIGN_OR_RETURN(cases[index].query,
+                       make_query(class_name, options.dataset.query_seed << 32 | index, partition,
+                                  options.corpus_row_count, measured));
+      ASSIGN_OR_RETURN(Answer answer,
+                       search_index(measured, cases[index].query, Method::kExhaustive));
+      cases[index].expected_hits = std::move(answer.hits);
+      return {};
+    }));
+    for (const std::string& method_name : options.method_names)
+      RETURN_IF_ERROR(measure_cases(cases, measured, class_name, method_name, thread_count));
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace kestrel::search_cost
+
+int main(int argc, char** argv) {
+  kestrel::search_cost::Options options;
+  CLI::App app("Measures the cost of searches in one dense partition");
+  app.add_option("--tier", options.tier)->required()->check(CLI::IsMember({"hot", "cold"}));
+  app.add_option("--index", options.index_path)->required()->check(CLI::ExistingFile);
+  app.add_option("--corpus-rows", options.corpus_row_count, "750000000 for dense-750m")
+      ->required()
+      ->check(CLI::PositiveNumber);
+  app.add_option("--rows", options.dataset.row_count, "As in the build of the index")
+      ->required()
+      ->check(CLI::PositiveNumber);
+  app.add_option("--classes", options.class_names, "See query_classes.h")->delimiter(',');
+  app.add_option("--methods", options.method_names)
+      ->delimiter(',')
+      ->check(CLI::IsMember(kestrel::search_cost::kMethodsByName));
+  app.add_option("--queries", options.dataset.query_count)->check(CLI::PositiveNumber);
+  app.add_option("--query-seed", options.dataset.query_seed);
+  app.add_option("--threads", options.dataset.thread_count)->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+  const kestrel::Status status = kestrel::search_cost::run_benchmark(options);
+  if (!status.ok()) fmt::print(stderr, "{}\n", kestrel::get_message(status));
+  return status.ok() ? 0 : 1;
+}
