@@ -47,7 +47,8 @@ def write_table(directory, vectors):
             writer.writerow([image[column] for column in COLUMNS] + ['Größe 32";\nblau'])
         writer.writerow([""] * 5)
     np.save(directory / "vectors.npy", vectors)
-    return ["--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy"]
+    paths = ["--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy"]
+    return ["--ignore-field", "name", *paths]
 
 
 def check_files(*options):

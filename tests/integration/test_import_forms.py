@@ -1,9 +1,10 @@
 """Each form of an import file gives the result of the clean form, or an error that names it."""
 
 import csv
+import itertools
 import json
 import subprocess
-from datetime import UTC, date, datetime, timedelta, timezone
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -14,15 +15,16 @@ from tests.integration.test_import_files import check_files, write_json_lines
 from tests.integration.test_import_state import wait_for_writes
 
 TIME = "2026-01-31T19:00:00Z"
+IGNORE_OPTION = "--ignore-other-fields"
 
 
-def check_csv_row(directory, fields, encoding="utf-8", has_time=True):
-    row = {"image_id": 1, "product_id": 1, "merchant_id": 1} | fields
-    row |= {"uploaded_at": TIME} if has_time else {}
+def check_csv_row(directory, fields, *options, encoding="utf-8"):
+    row = {"image_id": 1, "product_id": 1, "merchant_id": 1} | fields | {"uploaded_at": TIME}
     with (directory / "ids.csv").open("w", encoding=encoding, newline="") as file:
         csv.writer(file).writerows([row.keys(), row.values()])
     np.save(directory / "vectors.npy", np.ones((1, 64)))
-    return check_files("--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy")
+    paths = ["--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy"]
+    return check_files(*paths, *options)
 
 
 @pytest.mark.parametrize(
@@ -40,61 +42,9 @@ def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
     assert run_command(*command, "/dev/stdin", input_text=json.dumps(line)) == expected
 
 
-@pytest.mark.parametrize(
-    ("name", "value"),
-    [
-        *(("published_at", value) for value in ("NA", "None", "NaT", "-62135596800", "1/1/70")),
-        *(("listed_at", value) for value in ("0000-00-00 00:00:00", "0001-01-01", "9999-12-31")),
-        ("deleted_at.$date", TIME),
-        ("deleted_at.seconds", 1_700_000_000),
-        ("blocked_buyers.0", 7),
-        ("status.name", "sold"),
-        ("product", {"listed": False}),
-        ("product", '{ "deleted": true }'),
-        ("product", '{"title": "Hat", "listed": 0}'),
-        ("product", [{"status": "sold"}]),
-        ("category", 12.0),
-        ("category.id", 12),
-        ("", "draft"),
-        ("deleted_status", "true"),
-        *((name, "") for name in ("published_date", "datePublished", "published_at_utc")),
-        ("ban_status", "active"),
-        *(("gelöscht_am", TIME), ("GELÖSCHT", 1), ("aktiv", 0), ("sichtbar", "nein"), ("删除", 1)),
-        *(("nicht_aktiv", True), ("veröffentlicht_am", "2999-01-01"), ("published_at.year", 2999)),
-        *(
-            ("publish_at", "2999-01-01"),
-            ("expires_at", TIME),
-            ("excluded_buyers", 7),
-            ("_op", "delete"),
-        ),
-        *(("etat", value) for value in ("SUPPRIMÉ", "eliminado", "Gesperrt", "已下架")),
-    ],
-)
-def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
-    with pytest.raises(RuntimeError) as raised:
-        check_csv_row(tmp_path, {name: value})
-    assert f'row 2: field "{name or "column 4"}"' in str(raised.value)
-
-
-@pytest.mark.parametrize(
-    ("fields", "encoding"),
-    [
-        *(
-            ({"published_at": value}, "utf-8")
-            for value in (TIME, "01/02/2026", "31-Jan-26", "20260131", "Sat, 31 Jan 2026 19:00")
-        ),
-        ({"title": "[New] True Religion jeans [M]", "size": {"eu": 42}, "": 0}, "utf-8"),
-        ({"x" + "ö" * 30: "a"}, "utf-8"),
-        ({"Größe": "M"}, "cp1252"),
-        *(({"category_id": value}, "utf-8") for value in ("null", "NULL", "\\N")),
-        (
-            {"aktiv": "WAHR", "gelöscht": "nein", "estado": "nuevo", "数量": 1, "lang": "ja"},
-            "utf-8",
-        ),
-    ],
-)
-def test_harmless_cells_are_ignored(tmp_path, fields, encoding):
-    assert check_csv_row(tmp_path, fields, encoding) == check_csv_row(tmp_path, {})
+@pytest.mark.parametrize("value", ["null", "NULL", "\\N"])
+def test_null_category_is_the_default(tmp_path, value):
+    assert check_csv_row(tmp_path, {"category_id": value}) == check_csv_row(tmp_path, {})
 
 
 def check_csv_text(directory, text, row_count, *options):
@@ -104,115 +54,100 @@ def check_csv_text(directory, text, row_count, *options):
     return check_files(*paths, *options)
 
 
-def check_csv_column(directory, name, values, *options):
-    lines = [f"{index},1,1,{TIME},{values[index % len(values)]}\n" for index in range(20)]
-    text = f"image_id,product_id,merchant_id,uploaded_at,{name}\n" + "".join(lines)
-    return check_csv_text(directory, text, len(lines), *options)
+def quote_cell(text, escaped_quote):
+    """With a backslash, as Spark does."""
+    if escaped_quote != '""':
+        text = text.replace("\\", "\\\\")
+    return '"' + text.replace('"', escaped_quote) + '"'
+
+
+@pytest.mark.parametrize("escaped_quote", ['""', '\\"'])
+def test_both_escapes_of_a_quote_give_the_same_rows(tmp_path, escaped_quote):
+    texts = ['Jeans 32", blue', '32"', '32"\nblue', '"a","b"', "C:\\", '{"a": "\\"b\\""}', ""]
+    texts += ['a\\",\nb', 'a\\",,,,\nb']
+    pairs = list(itertools.product(texts, repeat=2))
+
+    def check_texts(write_cell):
+        lines = ["title,image_id,product_id,merchant_id,color,size,category_id"]
+        for index, (title, color) in enumerate(pairs):
+            category = index if index % 2 else ""
+            lines.append(f"{write_cell(title)},{index},1,1,{write_cell(color)},32,{category}")
+        return check_csv_text(tmp_path, "\n".join(lines) + "\n", len(pairs), IGNORE_OPTION)
+
+    assert check_texts(lambda text: quote_cell(text, escaped_quote)) == check_texts(lambda _: "Hat")
 
 
 @pytest.mark.parametrize(
-    ("name", "values"),
-    [("lkz", [0, 1]), ("", [0, 1]), ("del", ["", 1.0]), ("上架", "是否"), ("web", ["t", "f"])],
-)
-def test_column_of_booleans_in_another_form_is_refused(tmp_path, name, values):
-    with pytest.raises(RuntimeError, match=f'field "{name or "column 5"}" has only Boolean'):
-        check_csv_column(tmp_path, name, values)
-    assert "files:20:" in check_csv_column(
-        tmp_path, name, values, "--ignore-field", name or "column 5"
-    )
-
-
-@pytest.mark.parametrize("values", [[0, 1, 2], [1], [0, ""], "mf"])
-def test_ordinary_column_is_ignored(tmp_path, values):
-    assert "files:20:" in check_csv_column(tmp_path, "x", values)
-
-
-@pytest.mark.parametrize("title", ["Hat", '"Hat, red"'])
-def test_file_that_is_truncated_in_its_last_row_is_refused(tmp_path, title):
-    header = "image_id,product_id,title,uploaded_at,merchant_id,category_id\n"
-    first, last = (f"{image_id},1,{title},{TIME},37140" for image_id in (1, 2))
-    for text in (f"{first},12\n{last},7", f"{first}\n{last}"):
-        expected = check_csv_text(tmp_path, header + text + "\n", 2)
-        assert check_csv_text(tmp_path, header + text, 2) == expected
-    with pytest.raises(RuntimeError, match="row 3: the file seems truncated"):
-        check_csv_text(tmp_path, f"{header}{first},12\n{last[:-2]}", 2)
-
-
-def test_very_long_publication_time_is_an_error(tmp_path):
-    text = f"{datetime.now(UTC):%Y/%m/%d} 00:00:00." + "1" * 100_000
-    with pytest.raises(RuntimeError, match='row 2: field "published_at"'):
-        check_csv_row(tmp_path, {"published_at": text})
-
-
-@pytest.mark.parametrize(
-    "date_format", ["%F", "%m/%d/%Y", "%d.%m.%y 09:00", "%b %d, %Y", "%Y/%m/%d"]
-)
-def test_future_publication_is_refused(tmp_path, date_format):
-    text = (date.today() + timedelta(days=3)).strftime(date_format)
-    with pytest.raises(RuntimeError, match='field "published_at"'):
-        check_csv_row(tmp_path, {"published_at": text})
-
-
-@pytest.mark.parametrize(
-    "value_format",
+    ("title", "message"),
     [
-        '"%F %T"',
-        '"%a, %d %b %Y %T GMT"',
-        '"%b %d, %Y %I:%M %p"',
-        '"%a %b %d %Y %T GMT+0000 (UTC)"',
-        '{"__type": "Date", "iso": "%FT%TZ"}',
+        ('"Jeans 32", blue"', "cell 5 has a stray quote"),
+        ('"Jeans\\" 32", blue"', "cell 4 has a stray quote.*backslash"),
+        ("Jeans, blue", "has . cells, but the header has 6"),
+        ("Jeans\\, blue", "has . cells, but the header has 6"),
     ],
 )
-def test_publication_time_is_compared_to_the_hour(tmp_path, value_format):
-    def check_publication(hour_count):
-        text = (datetime.now(UTC) + timedelta(hours=hour_count)).strftime(value_format)
-        row = make_image(1, uploaded_at=TIME) | {"published_at": json.loads(text)}
-        path = write_json_lines(tmp_path / "images.jsonl", [row])
-        return check_files("--jsonl", path, "--time-zone", "UTC")
-
-    assert "files:1:" in check_publication(-1)
-    with pytest.raises(RuntimeError, match='field "published_at'):
-        check_publication(1)
+@pytest.mark.parametrize("step", [1, -1])
+def test_text_that_would_shift_the_columns_is_refused(tmp_path, title, message, step):
+    rows = ["1,1,1,Hat,32,\n", f"2,1,1,{title},32,\n"][::step]
+    text = "image_id,product_id,merchant_id,title,size,category_id\n" + "".join(rows)
+    with pytest.raises(RuntimeError, match=message):
+        check_csv_text(tmp_path, text, 2, IGNORE_OPTION)
 
 
 @pytest.mark.parametrize(
-    "time_format", ["%Y%m%d%H%M%S", "%d-%b-%y %I.%M.%S %p", "%F %I:%M:%S.000 %p", "%d/%b/%Y:%T"]
-)
-def test_unreadable_time_of_day_does_not_pass_for_midnight(tmp_path, time_format):
-    text = (datetime.now(UTC) + timedelta(hours=1)).strftime(time_format)
-    row = make_image(1, uploaded_at=TIME) | {"published_at": text}
-    path = write_json_lines(tmp_path / "images.jsonl", [row])
-    with pytest.raises(RuntimeError, match='field "published_at"'):
-        check_files("--jsonl", path, "--time-zone", "UTC")
-
-
-@pytest.mark.parametrize(
-    ("time_format", "options"),
+    "text",
     [
-        ("%FT%T-08:00[America/Los_Angeles]", ["--time-zone=UTC"]),
-        ("%F %T PST", ["--time-zone=UTC"]),
-        ("%a, %d %b %Y %T PST", ["--time-zone=UTC"]),
-        ("%b. %d, %Y, 11:59 p.m.", ["--time-zone=America/Los_Angeles"]),
-        ("%b %d %Y 11 PM", ["--time-zone=America/Los_Angeles"]),
-        ("%F %T", []),
+        'image_id,"Product\nname",product_id,merchant_id\n1,Hat,2,3\n',
+        '"Product\nname";"Image\nID";"Product\r\nID";merchant_id\nHat;1;2;3\n',
+        '"Catalog\n"name","image_id","product_id","merchant_id"\nHat,1,2,3\n',
+        '"Catalog\nexport",,\nimage_id,product_id,merchant_id\n1,2,3\n',
+        'image_id,"a\nb",product_id,merchant_id\nimage_id,"a\nb",product_id,merchant_id\n1,,2,3\n',
+        "image_id,name,product_id,merchant_id\n1,Hat,2,3,\n",
+        'image_id\tname\tproduct_id\tmerchant_id\n1\t"Best" hat\t2\t3\n',
+        'image_id\tname\tproduct_id\tmerchant_id\n1\tJeans 32\\"\t2\t3\n',
     ],
 )
-def test_publication_time_counts_at_its_latest_reading(tmp_path, time_format, options):
-    def check_publication(hour_count):
-        time = datetime.now(timezone(timedelta(hours=-8))) + timedelta(hours=hour_count)
-        row = make_image(1, uploaded_at=TIME) | {"published_at": time.strftime(time_format)}
-        return check_files("--jsonl", write_json_lines(tmp_path / "images.jsonl", [row]), *options)
-
-    assert "files:1:" in check_publication(-48)
-    with pytest.raises(RuntimeError, match='field "published_at"'):
-        check_publication(1)
+def test_ordinary_headers_and_rows_equal_the_clean_form(tmp_path, text):
+    expected = check_csv_text(tmp_path, "image_id,product_id,merchant_id\n1,2,3\n", 1)
+    assert check_csv_text(tmp_path, text, 1, IGNORE_OPTION) == expected
 
 
-@pytest.mark.parametrize("value", [{"year": 2999, "month": 1, "day": 1}, {"web": None}])
-def test_publication_object_without_a_past_time_is_refused(tmp_path, value):
-    row = make_image(1, uploaded_at=TIME) | {"published_at": value, "listed_at": TIME}
-    with pytest.raises(RuntimeError, match=r'field "published_at\.'):
-        check_files("--jsonl", write_json_lines(tmp_path / "images.jsonl", [row]))
+@pytest.mark.parametrize(
+    ("columns", "cells", "is_end_evident"),
+    [
+        ("merchant_id", "4001", False),
+        ("merchant_id", '"4001"', True),
+        ("merchant_id", "4001.0", True),
+        ("merchant_id,title", "4001,Hat", True),
+        ("merchant_id,title,size", '4001,"Hat, red",32', True),
+        ("merchant_id,category_id", "4001,12", False),
+        ("merchant_id,category_id", "4001,12345", True),
+        ("merchant_id,title,category_id", "4001,Hat,", False),
+        ("merchant_id,title,category_id", '4001,"Hat, red"', False),
+        ("merchant_id,uploaded_at", f"4001,{TIME}", True),
+        ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:00.25+05:30", True),
+        ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:00+05", False),
+        ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:07", False),
+        ("merchant_id,uploaded_at", "4001,1700000000123", True),
+        ("merchant_id,uploaded_at", "4001,1700000000", False),
+    ],
+)
+def test_no_truncation_of_the_last_row_changes_a_value(tmp_path, columns, cells, is_end_evident):
+    text = f"image_id,product_id,{columns}\n1,1,{cells}\n2,2,{cells}"
+
+    def check_text(text, *options):
+        return check_csv_text(tmp_path, text, 2, IGNORE_OPTION, "--time-zone=UTC", *options)
+
+    expected = check_text(text + "\n")
+    assert check_text(text, "--allow-unterminated-row") == expected
+    if is_end_evident:
+        assert check_text(text) == expected
+    else:
+        with pytest.raises(RuntimeError, match=r"row 3: the file may be truncated.*--allow-unterm"):
+            check_text(text)
+    for removed_count in range(1, len(cells) + 2):
+        with suppress(RuntimeError):
+            assert check_text(text[:-removed_count]) == expected, text[:-removed_count]
 
 
 @pytest.mark.parametrize("option", ["--jsonl", "--delisted", "--versions"])
@@ -227,21 +162,6 @@ def test_gzip_file_without_bytes_is_refused(tmp_path):
     path = write_json_lines(tmp_path / "images.jsonl", [make_image(1)])
     with pytest.raises(RuntimeError, match=r"part\.jsonl\.gz: corrupt gzip data"):
         check_files("--jsonl", path, tmp_path / "part.jsonl.gz")
-
-
-def test_time_under_another_name_is_not_dropped(tmp_path):
-    with pytest.raises(RuntimeError, match='"listed_at" is an unknown field'):
-        check_csv_row(tmp_path, {"listed_at": TIME}, has_time=False)
-
-
-@pytest.mark.parametrize(("name", "value"), [("published_at", TIME), ("listed", True)])
-@pytest.mark.parametrize("step", [1, -1])
-def test_omitted_state_field_is_refused(tmp_path, name, value, step):
-    rows = [make_image(1, uploaded_at=TIME) | {name: value}, make_image(2, uploaded_at=TIME)]
-    path = write_json_lines(tmp_path / "images.jsonl", rows[::step])
-    with pytest.raises(RuntimeError, match=f'row 2: field "{name}" is set in some rows'):
-        check_files("--jsonl", path)
-    assert "files:2:" in check_files("--jsonl", path, "--ignore-field", name)
 
 
 @pytest.mark.parametrize(("options", "row_count"), [((), 15), (("--as-uploads",), 5)])

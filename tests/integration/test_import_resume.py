@@ -1,7 +1,6 @@
 """A sharded or resumed import compares what each of its processes has read."""
 
 import subprocess
-from contextlib import nullcontext
 
 import pytest
 
@@ -53,21 +52,18 @@ def test_repeated_import_waits_until_its_images_are_searchable(cluster, tmp_path
     assert (is_waiting, process.returncode) == (True, 0)
 
 
-@pytest.mark.parametrize(("first_value", "is_boolean"), [(1, True), (2, False)])
-def test_values_of_a_field_are_compared_across_processes(
-    cluster, tmp_path, first_value, is_boolean
-):
-    arguments = run_first_scan(
-        cluster, tmp_path, [row | {"x": first_value} for row in ROWS[:100]], last_fields={"x": 0}
-    )
-    with pytest.raises(RuntimeError, match='"x" has only Boolean') if is_boolean else nullcontext():
+def test_unknown_field_that_only_the_resuming_process_reads_is_refused(cluster, tmp_path):
+    arguments = run_first_scan(cluster, tmp_path, ROWS[:100], last_fields={"x": 0})
+    with pytest.raises(RuntimeError, match='unknown field "x"'):
         cluster.run_cli(*arguments)
 
 
-def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path):
+def test_unknown_field_that_only_another_process_may_ignore_is_refused(cluster, tmp_path):
     rows = [row | {"published_at": TIME} for row in ROWS[:100]]
-    with pytest.raises(RuntimeError, match='"published_at" is set in some rows'):
-        cluster.run_cli(*run_first_scan(cluster, tmp_path, rows))
+    arguments = run_first_scan(cluster, tmp_path, rows, "--ignore-other-fields")
+    arguments.remove("--ignore-other-fields")
+    with pytest.raises(RuntimeError, match='unknown field "published_at"'):
+        cluster.run_cli(*arguments)
 
 
 @pytest.mark.parametrize("clock_offsets", [(), ("+1d", "+0")])

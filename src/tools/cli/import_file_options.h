@@ -30,7 +30,11 @@ inline void add_import_file_options(CLI::App& command, CLI::App& source_group,
   command.add_flag("--allow-ambiguous-times", options.parsing.allows_ambiguous_times,
                    "Read a time that --time-zone repeats or skips with the earlier UTC offset");
   command.add_option("--ignore-field", options.parsing.ignored_names,
-                     "Ignore these fields, even if they look like listing or visibility state");
+                     "Ignore these fields, columns or NAME=VALUE path components");
+  command.add_flag("--ignore-other-fields", options.parsing.ignores_other_fields,
+                   "Ignore every field that the import does not store, even one that hides rows");
+  command.add_flag("--allow-unterminated-row", options.parsing.allows_unterminated_row,
+                   "Accept a CSV file that ends within a value, without a line terminator");
   const auto set_time_zone = [&options](const std::string& name) {
     if (!absl::LoadTimeZone(name, &options.parsing.time_zone.emplace())) {
       throw CLI::ValidationError("--time-zone", "unknown time zone " + name);

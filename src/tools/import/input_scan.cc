@@ -88,12 +88,6 @@ class ScanTask {
     for (const std::string& name : context_.source.list_ignored_fields()) {
       result_.add_ignored_fields(name);
     }
-    if (const auto names = context_.source.list_presence_fields()) {
-      result_.set_has_json_rows(true);
-      result_.mutable_presence_fields()->Assign(names->begin(), names->end());
-    }
-    const FieldValueKinds value_kinds = context_.source.get_value_kinds();
-    result_.mutable_value_kinds()->insert(value_kinds.begin(), value_kinds.end());
     return std::move(result_);
   }
 
@@ -172,18 +166,6 @@ Status check_time_presence(const RowSource& source, const TaskResults& results) 
                     present > missing ? "present" : "missing");
 }
 
-Status compare_presence_fields(const TaskResults& results) {
-  std::optional<std::vector<std::string>> expected_names;
-  for (const pb::ImportTaskResult& result : results) {
-    if (!result.has_json_rows()) continue;
-    const std::vector<std::string> names(result.presence_fields().begin(),
-                                         result.presence_fields().end());
-    if (!expected_names) expected_names = names;
-    RETURN_IF_ERROR(check_presence_fields(*expected_names, names));
-  }
-  return {};
-}
-
 Result<std::vector<ImageRow>> read_sampled_rows(const ImportContext& context,
                                                 const BucketedObjects& objects,
                                                 std::uint64_t priority_limit) {
@@ -226,12 +208,10 @@ Result<InputScan> scan_input(const ImportContext& context) {
                    run_stage(context, {"scan", "Reading input", context.scan_task_count, run_task,
                                        /*verifies_input=*/true}));
   RETURN_IF_ERROR(check_time_presence(context.source, results));
-  RETURN_IF_ERROR(compare_presence_fields(results));
   InputScan scan{.first_ordinals = {0}, .image_keys = collect_outputs(results)};
   std::uint64_t row_checksum = 0;
   absl::flat_hash_set<MerchantId> merchant_ids;
   std::set<std::string> ignored_fields;
-  FieldValueKinds value_kinds;
   for (const pb::ImportTaskResult& result : results) {
     for (const std::uint64_t row_count : result.file_row_counts()) {
       scan.first_ordinals.push_back(scan.get_row_count() + row_count);
@@ -240,7 +220,6 @@ Result<InputScan> scan_input(const ImportContext& context) {
     scan.input_checksum += result.input_checksum();
     merchant_ids.insert(result.merchant_ids().begin(), result.merchant_ids().end());
     ignored_fields.insert(result.ignored_fields().begin(), result.ignored_fields().end());
-    for (const auto& [name, kinds] : result.value_kinds()) value_kinds[name] |= kinds;
     scan.samples.MergeFrom(result.samples());
     scan.sample_priority_limit =
         std::min(scan.sample_priority_limit, result.sample_priority_limit());
@@ -249,7 +228,6 @@ Result<InputScan> scan_input(const ImportContext& context) {
         std::min(scan.product_sample_priority_limit, result.product_sample_priority_limit());
   }
   if (scan.get_row_count() == 0) return absl::InvalidArgumentError("the input files have no rows");
-  RETURN_IF_ERROR(check_boolean_fields(value_kinds, scan.get_row_count()));
   scan.fingerprint = context.source.get_fingerprint().value_or(
       format_fingerprint(scan.get_row_count(), row_checksum));
   scan.merchant_ids.assign(merchant_ids.begin(), merchant_ids.end());

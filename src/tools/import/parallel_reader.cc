@@ -127,8 +127,9 @@ Status ParallelReader::read_slices(std::span<const FileSlice> slices, const Visi
     for (SliceCursor& cursor : cursors) read_slice(cursor, rows);
   });
   RETURN_IF_ERROR(source_.check_files_unmodified());
-  if (!error.is_set()) last_file_ = cursors.back().release_file();
-  return error.get_status();
+  RETURN_IF_ERROR(error.get_status());
+  last_file_ = cursors.back().release_file();
+  return source_.check_unknown_fields();
 }
 
 }  // namespace kestrel::bulk_import

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/image_row.h"
+#include "base/status.h"
 #include "cluster/proto/record.pb.h"
-#include "tools/import/boolean_fields.h"
 
 namespace kestrel::bulk_import {
 
@@ -72,22 +72,14 @@ class RowSource {
   virtual std::optional<std::string> get_fingerprint() const { return std::nullopt; }
   // Whether rows with and without an upload time may be mixed.
   virtual bool allows_missing_times() const { return false; }
-  // The fields that the rows parsed so far had, and that the import does not use.
+  // The fields that the rows parsed so far had, and that the user lets the import ignore.
   virtual std::vector<std::string> list_ignored_fields() const { return {}; }
-  // The sorted names of those that state that a row is shown, such as `published_at`. They are the
-  // same in every JSON Lines row. Returns nothing before the first one is parsed.
-  virtual std::optional<std::vector<std::string>> list_presence_fields() const { return {}; }
-  // Of the ignored fields in the rows parsed so far.
-  virtual FieldValueKinds get_value_kinds() const { return {}; }
+  // Returns kInvalidArgument if those rows had any other field that the import does not store.
+  virtual Status check_unknown_fields() const { return {}; }
   // Changes when a file is modified, but also differs between copies of the same files.
   virtual std::uint64_t get_metadata_checksum() const { return 0; }
   // Returns kInvalidArgument if a file was modified after the source was opened.
   virtual Status check_files_unmodified() const { return {}; }
 };
-
-// Compares two results of list_presence_fields. Many JSON writers omit a null or false value, so a
-// row that lacks such a field is probably hidden.
-Status check_presence_fields(std::span<const std::string> expected_names,
-                             std::span<const std::string> actual_names);
 
 }  // namespace kestrel::bulk_import

@@ -4,6 +4,7 @@
 #include "tools/import/file/csv_file.h"
 #include "tools/import/file/input_path.h"
 #include "tools/import/file/json_lines_file.h"
+#include "tools/import/file/path_fields.h"
 #include "tools/import/file/state_files.h"
 
 namespace kestrel::import_file {
@@ -69,7 +70,7 @@ class FileSource final : public bulk_import::RowSource {
       sizes_.push_back(0);
       ASSIGN_OR_RETURN(text_files_.emplace_back(), add_file(name));
     }
-    return {};
+    return read_paths();
   }
 
   std::vector<std::uint64_t> get_file_sizes() const override { return sizes_; }
@@ -78,12 +79,14 @@ class FileSource final : public bulk_import::RowSource {
   Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
                                                  TimeMs /*start_time_ms*/) const override {
     const InputPath& text = text_files_[file_index];
+    const FileContext context{text.name, path_values_[file_index], options_.parsing,
+                              unknown_fields_};
     Result<std::unique_ptr<BlockReader>> reader;
     if (file_index < vector_files_.size()) {
       ASSIGN_OR_RETURN(VectorFile vectors, VectorFile::open(vector_files_[file_index].path));
-      reader = open_csv_file(text.path, std::move(vectors), options_.parsing, ignored_fields_);
+      reader = open_csv_file(text.path, std::move(vectors), context);
     } else {
-      reader = open_json_lines_file(text.path, options_.parsing, ignored_fields_);
+      reader = open_json_lines_file(text.path, context);
     }
     RETURN_IF_ERROR(add_file_context(reader.status(), text.name));
     return std::make_unique<NamedReader>(*std::move(reader), text.name);
@@ -99,14 +102,9 @@ class FileSource final : public bulk_import::RowSource {
   const bulk_import::CatalogState& get_catalog_state() const override { return state_; }
   bool allows_missing_times() const override { return options_.parsing.allows_missing_times; }
   std::vector<std::string> list_ignored_fields() const override {
-    return ignored_fields_.list_names();
+    return unknown_fields_.list_ignored_names();
   }
-  std::optional<std::vector<std::string>> list_presence_fields() const override {
-    return ignored_fields_.list_presence_names();
-  }
-  bulk_import::FieldValueKinds get_value_kinds() const override {
-    return ignored_fields_.get_value_kinds();
-  }
+  Status check_unknown_fields() const override { return unknown_fields_.check_all_ignored(); }
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 
   Status check_files_unmodified() const override {
@@ -118,6 +116,31 @@ class FileSource final : public bulk_import::RowSource {
   }
 
  private:
+  Status read_paths() {
+    const auto read_path = [&](const InputPath& input, PathValues& values) {
+      return read_path_fields(input.name, options_.parsing, values, unknown_fields_);
+    };
+    for (std::size_t index = 0; index < text_files_.size(); ++index) {
+      PathValues& values = path_values_.emplace_back();
+      RETURN_IF_ERROR(read_path(text_files_[index], values));
+      if (index < vector_files_.size()) RETURN_IF_ERROR(read_path(vector_files_[index], values));
+      for (std::size_t field = 0; field < values.size(); ++field) {
+        if (!values[field]) continue;
+        signature_ =
+            compute_checksum(fmt::format("{} {} {}", index, field, *values[field]), signature_);
+      }
+    }
+    for (const auto* files :
+         {&state_files_.delistings, &state_files_.rules, &state_files_.versions}) {
+      for (const InputPath& input : *files) {
+        PathValues unused_values;  // Each line must name its own item.
+        RETURN_IF_ERROR(read_path(input, unused_values));
+      }
+    }
+    // Otherwise one error lists them together with the fields of the rows.
+    return text_files_.empty() ? check_unknown_fields() : Status();
+  }
+
   // Adds the file to the signature and to the last size.
   Result<InputPath> add_file(const std::string& name) {
     ASSIGN_OR_RETURN(InputPath input, open_input_path(name));
@@ -148,12 +171,13 @@ class FileSource final : public bulk_import::RowSource {
   const FileSourceOptions options_;
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
+  std::vector<PathValues> path_values_;  // By text file.
   StateFiles state_files_;
   std::vector<std::uint64_t> sizes_;
   bulk_import::CatalogState state_;
   std::uint64_t signature_ = 0;
   std::uint64_t metadata_checksum_ = 0;
-  mutable IgnoredFields ignored_fields_;
+  mutable UnknownFields unknown_fields_{options_.parsing};
 };
 
 }  // namespace

@@ -126,6 +126,7 @@ class FileSourceTest : public testing::Test {
 
 TEST_F(FileSourceTest, CsvVariantsGiveTheSameRowsInTimeOrder) {
   const std::string time = "2023-11-14T22:13:20Z";
+  parsing.ignored_names = {"name"};
   for (const Replacements& replacements : std::vector<Replacements>{
            {},
            {{"image_id", "\xEF\xBB\xBFImage ID"}, {"\n", "\r\n"}, {",", ";"}},
@@ -170,7 +171,7 @@ TEST_F(FileSourceTest, CsvErrorsNameFileRowAndField) {
            {"2023-11-14T22:13:20Z", "", "row 3: uploaded_at: missing"},
            {"11-14", "02-30", "row 2: uploaded_at"},
            {"2023-", "2923-", "row 2: uploaded_at"},
-           {"uploaded_at", "created", "row 2: uploaded_at: missing, and \"created\""},
+           {"uploaded_at", "created", "row 1: unknown field \"created\""},
            {"merchant_id", "seller", "row 1: merchant_id"},
            {"merchant_id", "PRODUCT_ID", "row 1: product_id: appears twice"},
            {"20Z\n", "20Z\n1,2,3,1700000000\n", "has 3 data rows"},
@@ -247,68 +248,31 @@ TEST_F(FileSourceTest, CategoryIsOptional) {
   }
 }
 
-TEST_F(FileSourceTest, StateThatWouldBeIgnoredIsRejected) {
-  for (const auto& [name, default_value, other_value] : std::vector<std::array<const char*, 3>>{
-           {"listed", "true", "false"},
-           {"Is Listed", "1", "0"},
-           {"product_status", "Active", "draft"},
-           {"delisted", "FALSE", "TRUE"},
-           {"deleted_at", "", "2024-01-01"},
-           {"merchant_mode", "public", "approved_only"},
-           {"excluded_regions", "", "DE"},
-           {"category", "shirts", "12"},
-           {"soft_deleted", "false", "true"},
-           {"_fivetran_deleted", "0", "1"},
-           {"isBanned", "N", "Y"},
-           {"moderation_status", "approved", "in review"},
-           {"published_at", "2024-01-01", ""},
-           {"visible_in_shop", "true", "0"},
-           {"gesperrt", "", "true"},
-           {"freigegeben", "", "False"},
-           {"is_ok", "", "0"},
-           {"lifecycle", "Draft beer glass", "Draft"},
-           {"reason", "hidden-zip-dress", "REMOVED_BY_ADMIN"},
-           {"size", "F", "soft-deleted"},
-       }) {
-    parsing.ignored_names = {};
-    EXPECT_EQ(load_csv_column(name, default_value, default_value).value(), expected_rows) << name;
-    EXPECT_THAT(ignored_fields, testing::ElementsAre(quote_text(name)));
-    EXPECT_THAT(get_message(load_csv_column(name, default_value, other_value).status()),
-                HasSubstr(fmt::format(R"(row 3: field "{}" is "{}")", name, other_value)));
-    parsing.ignored_names = {name};
-    EXPECT_EQ(load_csv_column(name, default_value, other_value).value(), expected_rows) << name;
-  }
-  const auto load_fields = [&](const std::string& fields) {
-    return load_json(absl::StrReplaceAll(json, {{": 66,", ": 66," + fields + ","}}));
-  };
-  const auto load_common_fields = [&](const std::string& fields) {
-    return load_json(absl::StrReplaceAll(json, {{"{", "{" + fields + ","}}));
-  };
-  EXPECT_EQ(
-      load_common_fields(R"("product": {"listed": true, "tags": ["red"], "price": 1})").value(),
-      expected_rows);
-  for (const char* fields : {R"("product": {"shop": {"listed": false}})",
-                             R"("tags": ["a", "banned"])", R"("offers": [{"sold": true}])",
-                             R"("blocked_buyers": [0])", R"("metadata": "{\"ok\": false}")"}) {
-    EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("--ignore-field")) << fields;
-  }
-  EXPECT_EQ(load_common_fields(R"("listed": true, "blocked_buyers": [ ], "a": [[1]])").value(),
-            expected_rows);
-  for (const char* fields :
-       {R"("listed": false)", R"("listed": true)", R"("blocked_buyers": [1])"}) {
-    EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("row 2: field"));
-  }
+TEST_F(FileSourceTest, UnknownFieldIsRejectedUnlessItIsIgnored) {
+  const std::string text =
+      absl::StrReplaceAll(json, {{": 66,", R"(: 66, "Is Listed": {"shop": [null]},)"}});
+  EXPECT_THAT(get_message(load_json(text).status()),
+              HasSubstr(R"(a.jsonl: row 2: unknown field "Is Listed")"));
+  EXPECT_THAT(get_message(load_csv_column("Is Listed", "", "").status()),
+              HasSubstr(R"(a.csv: row 1: unknown field "Is Listed")"));
+  parsing.ignored_names = {"is_listed"};
+  EXPECT_EQ(load_json(text).value(), expected_rows);
+  EXPECT_EQ(load_csv_column("Is Listed", "1", "0").value(), expected_rows);
+  EXPECT_THAT(ignored_fields, testing::ElementsAre(R"("Is Listed")"));
+  EXPECT_OK(load_csv_column("is_listed.shop", "1", "0"));
+  EXPECT_FALSE(load_csv_column("is_listed_shop", "1", "0").ok());
 }
 
 TEST_F(FileSourceTest, RowNumbersStayExactWhenCrlfSpansReadBuffers) {
   std::string text = "image_id,product_id,merchant_id\r\n";
   for (int index = 0; index < 70'000; ++index) text += "1,2,3\r\n";
-  EXPECT_THAT(get_message(load_csv(text + "x,2,3", 70'001).status()),
+  EXPECT_THAT(get_message(load_csv(text + "x,2,3\r\n", 70'001).status()),
               HasSubstr("row 70002: image_id"));
 }
 
 TEST_F(FileSourceTest, JsonVariantsGiveTheSameRows) {
   EXPECT_EQ(load_json(json).value(), expected_rows);
+  parsing.ignored_names = {"tags"};
   const Replacements replacements = {{"\n", " \r\n\r\n"},
                                      {"\"image_id\"", R"("tags": {"a": [1]}, "imageId")"}};
   EXPECT_EQ(load_json("\xEF\xBB\xBF" + absl::StrReplaceAll(json, replacements)).value(),

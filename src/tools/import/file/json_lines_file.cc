@@ -3,7 +3,7 @@
 #include <simdjson.h>
 
 #include <bitset>
-#include <map>
+#include <set>
 
 #include "io/http/json_reader.h"
 #include "tools/import/file/line_reader.h"
@@ -20,11 +20,10 @@ Status make_syntax_error() {
 // The On-Demand API keeps a number's text and reports which field is malformed.
 class ObjectParser {
  public:
-  ObjectParser(const ParseOptions& options, IgnoredFields& ignored_fields)
-      : options_(options), ignored_fields_(ignored_fields) {}
+  explicit ObjectParser(const FileContext& context) : context_(context) {}
 
   // The result is valid until the next call.
-  Result<RawRow> parse_line(std::string_view line) {
+  Result<RawRow> parse_line(std::string_view line, std::uint64_t line_number) {
     RETURN_IF_ERROR(check_object_line(line));
     padded_line_.reserve(line.size() + simdjson::SIMDJSON_PADDING);
     padded_line_ = line;
@@ -43,7 +42,8 @@ class ObjectParser {
       if (member.unescaped_key().get(name) || member.value().get(value)) return make_syntax_error();
       const std::optional<Field> field = find_field(name);
       if (!field) {
-        RETURN_IF_ERROR(read_unknown_value(get_unknown_field(name, 0), value, 0, row));
+        if (!unknown_names_.contains(name))
+          context_.add_unknown_field(*unknown_names_.emplace(name).first, line_number);
         continue;
       }
       if (is_seen[*field])
@@ -63,55 +63,6 @@ class ObjectParser {
   }
 
  private:
-  const UnknownField& get_unknown_field(std::string_view name, int depth) {
-    auto field = unknown_fields_.find(name);
-    if (field == unknown_fields_.end()) {
-      field = unknown_fields_.emplace(name, make_unknown_field(name, options_)).first;
-      if (depth == 0) ignored_fields_.add_name(name);
-    }
-    return field->second;
-  }
-
-  // Adds the value to the row, after the values that it contains.
-  Status read_unknown_value(const UnknownField& field, ondemand::value value, int depth,
-                            RawRow& row) {
-    constexpr int kMaxDepth = 32;
-    if (depth > kMaxDepth) {
-      return make_error(StatusCode::kInvalidArgument, "field {} is nested more than {} levels deep",
-                        quote_text(field.name), kMaxDepth);
-    }
-    const std::string_view token = trim_whitespace(value.raw_json_token());
-    const std::size_t value_count = row.unknown_texts.size();
-    std::string_view text = token;
-    if (token == "[" && !field.is_declared) {
-      ondemand::array array;
-      if (value.get(array)) return make_syntax_error();
-      for (auto element : array) {
-        ondemand::value item;
-        if (element.get(item)) return make_syntax_error();
-        RETURN_IF_ERROR(read_unknown_value(field, item, depth + 1, row));
-      }
-      text = row.unknown_texts.size() == value_count ? "[]" : "[";
-    } else if (token == "{" && !field.is_declared) {
-      ondemand::object object;
-      if (value.get(object)) return make_syntax_error();
-      for (auto member : object) {
-        std::string_view name;
-        ondemand::value item;
-        if (member.unescaped_key().get(name) || member.value().get(item))
-          return make_syntax_error();
-        const UnknownField& nested =
-            get_unknown_field(fmt::format("{}.{}", field.name, name), depth + 1);
-        RETURN_IF_ERROR(read_unknown_value(nested, item, depth + 1, row));
-      }
-      if (row.unknown_texts.size() == value_count) text = "{}";
-    } else if (!read_text(value, text)) {
-      return make_syntax_error();
-    }
-    row.unknown_texts.emplace_back(&field, text);
-    return {};
-  }
-
   // An array or object gives its first token. Returns false if a string is malformed.
   static bool read_text(ondemand::value value, std::string_view& text) {
     text = trim_whitespace(value.raw_json_token());
@@ -135,9 +86,8 @@ class ObjectParser {
     });
   }
 
-  const ParseOptions& options_;
-  IgnoredFields& ignored_fields_;
-  std::map<std::string, UnknownField, std::less<>> unknown_fields_;
+  const FileContext& context_;
+  std::set<std::string, std::less<>> unknown_names_;
   ondemand::parser parser_;
   std::string padded_line_;
   http::JsonReader vector_reader_;
@@ -147,8 +97,8 @@ class ObjectParser {
 
 class JsonLinesReader final : public bulk_import::BlockReader {
  public:
-  JsonLinesReader(LineReader lines, const ParseOptions& options, IgnoredFields& ignored_fields)
-      : lines_(std::move(lines)), options_(options), ignored_fields_(ignored_fields) {}
+  JsonLinesReader(LineReader lines, const FileContext& context)
+      : lines_(std::move(lines)), context_(context) {}
 
   Result<bulk_import::RowBlock> read_block(std::size_t max_row_count) override {
     TextRecords records;
@@ -165,36 +115,28 @@ class JsonLinesReader final : public bulk_import::BlockReader {
 
  private:
   Status parse_rows(const TextRecords& records, std::span<ImageRow> rows) const {
-    ObjectParser parser(options_, ignored_fields_);
-    std::vector<std::string> previous_names;
-    BlockValueKinds value_kinds;
+    ObjectParser parser(context_);
     for (std::size_t index = 0; index < rows.size(); ++index) {
-      const Result<RawRow> raw = parser.parse_line(records.get_text(index));
-      const Result<ImageRow> row = raw.ok() ? parse_row(*raw, options_) : raw.status();
-      if (!row.ok()) return add_row_context(row.status(), records.get_line_number(index));
+      const std::uint64_t line_number = records.get_line_number(index);
+      const Result<RawRow> raw = parser.parse_line(records.get_text(index), line_number);
+      const Result<ImageRow> row =
+          raw.ok() ? parse_row(*raw, context_.path_values, context_.options) : raw.status();
+      if (!row.ok()) return add_row_context(row.status(), line_number);
       rows[index] = *row;
-      for (const auto& [field, text] : raw->unknown_texts) value_kinds.add_value(*field, text);
-      std::vector<std::string> names = list_presence_names(*raw);
-      if (index > 0 && names == previous_names) continue;
-      RETURN_IF_ERROR(add_row_context(ignored_fields_.add_presence_names(names),
-                                      records.get_line_number(index)));
-      previous_names = std::move(names);
     }
-    ignored_fields_.add_value_kinds(value_kinds);
     return {};
   }
 
   LineReader lines_;
-  const ParseOptions& options_;
-  IgnoredFields& ignored_fields_;
+  const FileContext context_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(
-    const Path& path, const ParseOptions& options, IgnoredFields& ignored_fields) {
+Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(const Path& path,
+                                                                       const FileContext& context) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
-  return std::make_unique<JsonLinesReader>(std::move(lines), options, ignored_fields);
+  return std::make_unique<JsonLinesReader>(std::move(lines), context);
 }
 
 Status check_object_line(std::string_view line) {

@@ -30,13 +30,6 @@ bool is_control_character(unsigned char character) {
 
 }  // namespace
 
-std::string_view trim_whitespace(std::string_view text) {
-  const auto is_blank = [](char character) { return character == ' ' || character == '\t'; };
-  while (!text.empty() && is_blank(text.front())) text.remove_prefix(1);
-  while (!text.empty() && is_blank(text.back())) text.remove_suffix(1);
-  return text;
-}
-
 Result<LineReader> LineReader::open(const Path& path) {
   LineReader reader;
   ASSIGN_OR_RETURN(reader.stream_, ByteStream::open(path));

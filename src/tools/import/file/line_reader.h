@@ -6,8 +6,6 @@
 
 namespace kestrel::import_file {
 
-std::string_view trim_whitespace(std::string_view text);
-
 // Streams the lines of a plain or gzip-compressed file. Lines end in LF, CRLF or CR.
 class LineReader {
  public:

@@ -1,0 +1,51 @@
+#include "tools/import/file/path_fields.h"
+
+#include <charconv>
+
+#include "base/file.h"
+
+namespace kestrel::import_file {
+namespace {
+
+// Replaces escapes such as %3A, and returns an empty value for a null.
+std::string decode_path_value(std::string_view text) {
+  if (text == "__HIVE_DEFAULT_PARTITION__" || text == "NULL") return "";
+  std::string value;
+  while (!text.empty()) {
+    const std::string_view digits = text.substr(1, 2);
+    unsigned char byte = 0;
+    const bool is_escape =
+        text[0] == '%' && digits.size() == 2 &&
+        std::from_chars(digits.begin(), digits.end(), byte, 16).ptr == digits.end();
+    value += is_escape ? static_cast<char>(byte) : text[0];
+    text.remove_prefix(is_escape ? 3 : 1);
+  }
+  return value;
+}
+
+}  // namespace
+
+Status read_path_fields(const std::string& path, const IgnoreOptions& options, PathValues& values,
+                        UnknownFields& unknown_fields) {
+  for (const Path& component : Path(path).lexically_normal()) {
+    const std::string_view text = component.native();
+    const std::size_t separator = text.find('=');
+    if (separator == 0 || separator == std::string_view::npos) continue;
+    const std::string_view name = text.substr(0, separator);
+    const std::optional<Field> field = find_field(name);
+    if (!field || field == kVector || options.has_name(name)) {
+      unknown_fields.add_field(name, path, 0);
+      continue;
+    }
+    const std::string value = decode_path_value(text.substr(separator + 1));
+    if (const auto previous = std::exchange(values[*field], value); previous && previous != value) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "{}: path: {} is {}, but {} earlier in this path or in that of its CSV file", path,
+          kFieldNames[*field], quote_text(value), quote_text(*previous));
+    }
+  }
+  return {};
+}
+
+}  // namespace kestrel::import_file

@@ -1,0 +1,14 @@
+// Spark, Hive and DuckDB move the fields by which they partition a table out of its rows, into path
+// components such as `category_id=12/`.
+#pragma once
+
+#include "tools/import/file/row_parser.h"
+
+namespace kestrel::import_file {
+
+// Adds each component NAME=VALUE of `path` to `values` if it is a field of a row, and otherwise to
+// `unknown_fields`. Returns kInvalidArgument if a field gets two values.
+Status read_path_fields(const std::string& path, const IgnoreOptions& options, PathValues& values,
+                        UnknownFields& unknown_fields);
+
+}  // namespace kestrel::import_file
