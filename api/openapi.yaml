@@ -94,6 +94,9 @@ paths:
       <<: *write
       operationId: delete_merchants
       summary: Delete every image of these merchants
+      description: >-
+        With versions, it spares the images that a higher version has saved. It can then take several
+        requests: send it again after a 503.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MerchantIds"}}}
@@ -180,7 +183,7 @@ paths:
       operationId: request_rebuild
       summary: Rewrite every partition without its deleted rows
       tags: [admin]
-      requestBody:
+      requestBody: &empty_body
         content: {application/json: {schema: {type: object, additionalProperties: false}}}
       responses: {<<: *errors, "202": {$ref: "#/components/responses/Success"}}
   /v1/admin/keys:
@@ -210,8 +213,34 @@ paths:
       operationId: delete_key
       summary: Revoke an API key
       tags: [admin]
-      parameters:
+      parameters: &key_name
         - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/KeyName"}}
+      responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
+  /v1/admin/keys/{name}/rotate:
+    post:
+      operationId: rotate_key
+      summary: Add a secret to an API key, which keeps its idempotency keys
+      tags: [admin]
+      parameters: *key_name
+      requestBody: *empty_body
+      responses:
+        <<: *errors
+        "201":
+          description: The only response that contains the new secret. The old ones stay valid.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, key]
+                properties: {name: {$ref: "#/components/schemas/KeyName"}, key: {type: string}}
+  /v1/admin/keys/{name}/retire:
+    post:
+      operationId: retire_secrets
+      summary: Revoke all secrets of an API key but the newest
+      tags: [admin]
+      parameters: *key_name
+      requestBody: *empty_body
       responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
   /livez:
     get:
@@ -572,6 +601,8 @@ components:
         name: {$ref: "#/components/schemas/KeyName"}
         scopes: {$ref: "#/components/schemas/Scopes"}
         created_at: {$ref: "#/components/schemas/Time"}
+        rotated_at: {$ref: "#/components/schemas/Time"}
+        secret_count: {type: integer, description: Only in the list. Above 1 during a rotation.}
         key: {type: string}
     Keys:
       type: object
@@ -685,5 +716,5 @@ components:
           method_not_allowed, request_timeout, conflict, body_too_large, headers_too_large,
           unsupported_encoding, precondition_failed,
           overloaded, visibility_unconfirmed, position_not_reached, incomplete_coverage,
-          log_unavailable, insufficient_storage]}
+          deletion_in_progress, log_unavailable, insufficient_storage]}
         message: {type: string}

@@ -14,3 +14,5 @@ deletion then answers 200 without `stale_ids`.
 
 **Not attempted.** The gateway could report each image's position, and the log compare it with that of the import or the upgrade. A merchant's deletion
 would then have to keep images instead of products. Test: `KnownIssueImportedVersionSparesALaterUploadWithoutAVersion`.
+
+**Fixed in release 0.5.0** by [that comparison](merchant-scans.md#uploads-without-a-version).

@@ -54,3 +54,5 @@ A build without both limits kept 99,999 products in 2.1 s. With a million it ans
 write's 4 s and a retry starts again. That is worse than a 409 that names the way out. Staging the kept products in several records was
 not built. It would need a read that continues across requests, and staged lists in the log's snapshots and in the hot deltas, mask checkpoints
 and builds that can start between two of those records.
+
+**Since release 0.5.0,** [a scan](merchant-scans.md) replaces the kept products, which closes both open points.

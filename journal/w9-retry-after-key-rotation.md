@@ -44,3 +44,5 @@ a hash table, and a new key is looked up twice.
 
 **Simulation.** The cluster simulation used padded numbers as key hashes. All had the same first half, so this
 fix took them for one key of several owners, and almost no write applied. It now hashes keys as the client does.
+
+**Since release 0.5.0,** [a rotation](key-rotation.md) states the succession, and the match applies only at feature level 3.

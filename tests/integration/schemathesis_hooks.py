@@ -17,6 +17,8 @@ def before_call(context: Any, case: Any, kwargs: Any) -> None:
         case.headers["Idempotency-Key"] = uuid.uuid4().hex
     if (case.path_parameters or {}).get("name") == "admin":
         case.path_parameters["name"] = "storefront"  # Keeps the key that the test uses.
+    if case.path.endswith(("/rotate", "/retire")) and case.meta.generation.mode.is_positive:
+        case.path_parameters["name"] = "rotated"
 
 
 schemathesis.hook(before_call)

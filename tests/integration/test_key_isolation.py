@@ -8,31 +8,7 @@ from tests.harness.gateway import DEFAULT_BUYER, Gateway
 from tests.harness.images import make_images, make_vector
 from tests.integration.scenarios import fill_tiers
 from tests.integration.test_late_writes import format_request, open_connection
-from tests.integration.test_write_retries import WRITES, create_writer
-
-
-def test_retry_after_a_key_rotation_names_the_saved_write(module_cluster):
-    gateway = module_cluster.gateway
-
-    def send_writes(writer, first_key=0):
-        return [
-            writer.send_request(*write, {"Idempotency-Key": str(first_key + index)})
-            for index, write in enumerate(WRITES)
-        ]
-
-    replies = send_writes(create_writer(gateway, "old"))
-    positions = [int(reply.body["log_position"]) for reply in replies]
-    successor = create_writer(gateway, "new")
-    gateway.call_endpoint("DELETE", "/v1/admin/keys/old")
-    for index, (write, position) in enumerate(zip(WRITES, positions, strict=True)):
-        if write[1] == "/v1/products/relist":
-            gateway.delist_products([1])
-        reply = successor.send_request(*write, {"Idempotency-Key": str(index)})
-        assert reply.status == 409
-        assert f"log_position={position};" in reply.body["error"]["message"]
-    # Other writes under the revoked key's values do not conflict.
-    for reply in send_writes(successor, first_key=1):
-        assert int(reply.body["log_position"]) > max(positions)
+from tests.integration.test_write_retries import create_writer
 
 
 def test_redundant_write_of_a_revoked_key_does_not_conflict(module_cluster):

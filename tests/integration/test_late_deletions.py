@@ -144,10 +144,8 @@ def test_shuffled_events_converge_across_a_restore(cluster, tmp_path):
     assert merchant_ids == expected_merchant_ids != {}
 
 
-@pytest.mark.parametrize("merchant_ids", [[1], [1, 3]])
-def test_late_deletion_reads_many_pages_and_refuses_too_many_images(
-    cluster, tmp_path, merchant_ids
-):
+@pytest.mark.parametrize(("merchant_ids", "expected_count"), [([1, 3], 101), ([1, 2], 100)])
+def test_late_deletion_reads_many_pages(cluster, tmp_path, merchant_ids, expected_count):
     """Merchant 1 has 100,000 images in 1,000 products, and merchant 2 has one more."""
     image_count = 100_001
     np.save(tmp_path / "rows.npy", np.random.default_rng(1).random((image_count, 64), np.float32))
@@ -158,11 +156,8 @@ def test_late_deletion_reads_many_pages_and_refuses_too_many_images(
     options = [f"{option}={tmp_path / name}" for option, name in names.items()]
     cluster.run_cli("import", "--merchant-mode", "public", *options)
 
-    response = delete_items(cluster.gateway, "merchant", [1, 2], version=12)
-    assert (response.status, "100000 images" in response.text) == (409, True)
-    # Beside another merchant, even an unknown one, merchant 1 takes more than one page.
     reply = delete_items(cluster.gateway, "merchant", merchant_ids, version=12).body
-    assert sum(cluster.gateway.count_images(reply["log_position"])) == 101
+    assert sum(cluster.gateway.count_images(reply["log_position"])) == expected_count
 
 
 def test_late_deletion_of_a_large_merchant_applies(cluster, tmp_path):

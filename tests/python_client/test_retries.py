@@ -14,6 +14,7 @@ import pytest
 from kestrel_search import ApiError, Buyer, Client, UnavailableError, VisibilityChange
 
 DISCONNECT, STALL, TRUNCATE = "disconnect", "stall", "truncate"
+IN_PROGRESS = "deletion_in_progress"
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -27,11 +28,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Ty")
         if action in (DISCONNECT, STALL, TRUNCATE):
             return
-        self.send_response(action)
+        self.send_response(503 if action == IN_PROGRESS else action)
         if action == 429:
             self.send_header("Retry-After", "1")
         self.end_headers()
-        reply = {"log_position": "9"} if action == 200 else {"error": {"code": "c", "message": "m"}}
+        error = {"code": action if action == IN_PROGRESS else "c", "message": "m"}
+        reply = {"log_position": "9"} if action == 200 else {"error": error}
         self.wfile.write(b"<html>" if action == 502 else json.dumps(reply).encode())
 
 
@@ -69,6 +71,13 @@ def test_write_fails_over_with_the_same_key_and_keeps_the_new_gateway(start_serv
     assert first.requests == second.requests
     client.delist_products([2])
     assert (len(first.requests), len(second.requests)) == (1, 2)
+
+
+def test_deletion_that_makes_progress_outlasts_the_retry_timeout(start_server):
+    server = start_server(*[IN_PROGRESS] * 20)
+    client = Client(server.url, "key", retry_timeout_s=0.5)
+    assert client.delete_merchant_images([1], versions=[2]) == 9
+    assert server.requests == [server.requests[0]] * 21
 
 
 def test_write_waits_for_retry_after(start_server):

@@ -139,7 +139,9 @@ class Transport:
                 if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
                     refusal.retry_after_s = int(retry_after)
                     retry_delays_s.append(int(retry_after))
-                if response.status >= 500:
+                if refusal.code == "deletion_in_progress":
+                    deadline, backoff_s = time.monotonic() + retry_timeout_s, FIRST_BACKOFF_S
+                elif response.status >= 500:
                     self._faulty_until[index] = time.monotonic() + FAULTY_DURATION_S
                 # A 429 shows that the cluster runs, whatever another gateway lacks.
                 last_error = last_error if _is_throttled(last_error) else refusal

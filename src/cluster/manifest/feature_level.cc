@@ -35,6 +35,8 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
            !write.versions().empty() && has_partial_change(write)},
           {"importing versions of this type", kRemovalVersionLevel,
            write.import_versions().kind() > pb::VERSION_KIND_RULES},
+          {"a scan of a merchant", kMerchantScanLevel,
+           write.has_scan_page() || write.has_finished_scan()},
       },
       feature_level);
 }

@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 
 #include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/key_id.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/scopes.h"
@@ -34,6 +35,16 @@ bool is_valid_key_name(const std::string& name) {
            return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
                   character == '.';
          });
+}
+
+// A rotation whose reply was lost leaves a secret that nobody has, so two are too few.
+constexpr int kMaxSecretCount = 10;
+
+Result<ListedKey> find_key(const pb::Manifest& manifest, const std::string& name) {
+  for (const ListedKey& key : list_api_keys(manifest)) {
+    if (key.newest_secret->name() == name) return key;
+  }
+  return make_error(StatusCode::kNotFound, "key \"{}\" does not exist", name);
 }
 
 }  // namespace
@@ -160,9 +171,7 @@ Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key) {
 
 Status revoke_api_key(pb::Manifest& manifest, const std::string& name) {
   const auto has_name = [&](const pb::ApiKey& key) { return key.name() == name; };
-  if (std::ranges::none_of(manifest.api_keys(), has_name)) {
-    return make_error(StatusCode::kNotFound, "key \"{}\" does not exist", name);
-  }
+  RETURN_IF_ERROR(find_key(manifest, name).status());
   if (std::ranges::none_of(manifest.api_keys(), [&](const pb::ApiKey& key) {
         return !has_name(key) && contains_name(key.scopes(), std::string(kAdminScope));
       })) {
@@ -171,6 +180,46 @@ Status revoke_api_key(pb::Manifest& manifest, const std::string& name) {
   }
   erase_matching(*manifest.mutable_api_keys(), has_name);
   return {};
+}
+
+Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std::string& sha256,
+                      TimeMs time_ms) {
+  RETURN_IF_ERROR(check_feature("key rotation", kKeyRotationLevel, manifest.feature_level()));
+  ASSIGN_OR_RETURN(const ListedKey key, find_key(manifest, name));
+  auto& secrets = *manifest.mutable_api_keys();
+  if (std::ranges::count(secrets, sha256, &pb::ApiKey::sha256) > 0) return {};
+  if (key.secret_count >= kMaxSecretCount) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "key \"{}\" has {} secrets; retire the old ones first", name,
+                      key.secret_count);
+  }
+  const auto index = std::ranges::find(secrets, key.newest_secret->sha256(), &pb::ApiKey::sha256) -
+                     secrets.begin();
+  pb::ApiKey secret = *key.newest_secret;
+  secret.set_first_key_id(get_key_owner(secret));
+  secret.set_sha256(sha256);
+  secret.set_rotated_at_ms(time_ms);
+  secrets.Add(std::move(secret));
+  std::rotate(secrets.begin() + index + 1, secrets.end() - 1, secrets.end());
+  return {};
+}
+
+Status retire_old_secrets(pb::Manifest& manifest, const std::string& name) {
+  ASSIGN_OR_RETURN(const ListedKey key, find_key(manifest, name));
+  erase_matching(*manifest.mutable_api_keys(),
+                 [&, sha256 = key.newest_secret->sha256()](const pb::ApiKey& secret) {
+                   return secret.name() == name && secret.sha256() != sha256;
+                 });
+  return {};
+}
+
+std::vector<ListedKey> list_api_keys(const pb::Manifest& manifest) {
+  std::vector<ListedKey> keys;
+  for (const pb::ApiKey& secret : manifest.api_keys()) {
+    if (keys.empty() || keys.back().newest_secret->name() != secret.name()) keys.emplace_back();
+    keys.back() = {&secret, keys.back().secret_count + 1};
+  }
+  return keys;
 }
 
 }  // namespace kestrel::manifest

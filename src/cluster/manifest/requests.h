@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -43,5 +44,17 @@ void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs
 Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key);
 // kNotFound for an unknown name; kFailedPrecondition for the last key with the admin scope.
 Status revoke_api_key(pb::Manifest& manifest, const std::string& name);
+// Adds a secret to a key, whose earlier ones stay valid. kNotFound for an unknown name;
+// kFailedPrecondition below kKeyRotationLevel, or if the key has too many secrets.
+Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std::string& sha256,
+                      TimeMs time_ms);
+// Removes all of a key's secrets but the newest. kNotFound for an unknown name.
+Status retire_old_secrets(pb::Manifest& manifest, const std::string& name);
+
+struct ListedKey {
+  const pb::ApiKey* newest_secret;  // Borrows from the manifest.
+  int secret_count;
+};
+std::vector<ListedKey> list_api_keys(const pb::Manifest& manifest);
 
 }  // namespace kestrel::manifest

@@ -26,6 +26,7 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
     case pb::Write::kDeleteProducts:
       return make_changes(RowChange::kMaskProduct, write.delete_products().ids());
     case pb::Write::kDeleteMerchants:
+      if (write.has_finished_scan()) break;
       return make_changes(RowChange::kMaskMerchant, write.delete_merchants().ids());
     case pb::Write::kDelistProducts:
       return make_changes(RowChange::kDelistProduct, write.delist_products().ids());
@@ -38,6 +39,12 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
       break;
   }
   return {};
+}
+
+std::span<const MerchantId> list_import_masks(const pb::Write& write) {
+  if (!write.finished_scan().precedes_import()) return {};
+  const auto& ids = write.delete_merchants().ids();
+  return {ids.data(), static_cast<std::size_t>(ids.size())};
 }
 
 std::span<const ProductId> find_kept_products(const KeptProductLists& lists,

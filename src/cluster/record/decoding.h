@@ -23,8 +23,12 @@ using RowChangeList = absl::InlinedVector<RowChanges, 2>;
 
 // Returns the changes in the order in which they apply, or none for a write that changes no row.
 // An upload masks the older copies of its images. A replacement first masks its product. A staged
-// write changes only the rows of segments that belong to its import.
+// write changes only the rows of segments that belong to its import. A finished_scan changes none.
 RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id = 0);
+
+// Returns the merchants whose rows `write` removes from a bulk import that starts after it, beyond
+// those of list_row_changes. Only builders read such rows before the import commits.
+std::span<const MerchantId> list_import_masks(const pb::Write& write);
 
 using KeptProductLists = google::protobuf::RepeatedPtrField<pb::KeptProducts>;
 

@@ -34,38 +34,49 @@ RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId
       merchants_(std::move(merchant_ids)),
       start_position_(start_position) {}
 
-void RowOverrides::add_write(const pb::Write& write) {
+void RowOverrides::add_write(const pb::Write& write, TimeMs time_ms) {
   if (write.has_import_origin() && write.import_origin().start_position() < start_position_) return;
-  const bool has_image_versions = write.has_delete_images() && !write.versions().empty();
+  if (write.has_scan_page()) {
+    for (const ImageId id : write.delete_images().ids())
+      add_deletion(write, id, write.scan_page().version(), time_ms);
+    return;
+  }
+  if (write.has_delete_merchants() || (write.has_delete_images() && !write.versions().empty())) {
+    const pb::IdList& list =
+        write.has_delete_images() ? write.delete_images() : write.delete_merchants();
+    for (int index = 0; const std::uint64_t id : list.ids())
+      add_deletion(write, id, write.versions().empty() ? UINT64_MAX : write.versions(index++),
+                   time_ms);
+    return;
+  }
   for (const auto& [change, ids] : list_row_changes(write)) {
-    if (change == RowChange::kMaskProduct) {
-      products_.set_flags(ids, true);
-    } else if (change == RowChange::kMaskMerchant || has_image_versions) {
-      for (int index = 0; const std::uint64_t id : ids)
-        add_deletion(write, id, write.versions().empty() ? UINT64_MAX : write.versions(index++));
-    } else if (change == RowChange::kMaskImage) {
-      images_.set_flags(ids, true);
-    }
+    if (change == RowChange::kMaskProduct) products_.set_flags(ids, true);
+    if (change == RowChange::kMaskImage) images_.set_flags(ids, true);
   }
 }
 
-void RowOverrides::add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version) {
+void RowOverrides::add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version,
+                                TimeMs time_ms) {
   if (write.has_delete_images() && images_.contains(id)) {
     std::uint64_t& max_version = image_deletion_versions_[id];
     max_version = std::max(max_version, version);
   } else if (write.has_delete_merchants() && merchants_.contains(id)) {
     const std::span<const ProductId> kept_ids = find_kept_products(write.kept_products(), id);
-    merchant_deletions_[id].push_back({version, {kept_ids.begin(), kept_ids.end()}});
+    merchant_deletions_[id].push_back(
+        {version,
+         {kept_ids.begin(), kept_ids.end()},
+         write.has_finished_scan() ? std::optional(time_ms) : std::nullopt});
   }
 }
 
 bool RowOverrides::contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
-                            std::uint64_t version) const {
-  if (contains_image(image_id, version) || products_.get_flag(product_id)) return true;
+                            const ProductVersion& stored, TimeMs time_ms) const {
+  if (contains_image(image_id, stored.get_version(time_ms)) || products_.get_flag(product_id))
+    return true;
   const auto deletions = merchant_deletions_.find(merchant_id);
   return deletions != merchant_deletions_.end() &&
          std::ranges::any_of(deletions->second, [&](const MerchantDeletion& deletion) {
-           return deletion.version >= version &&
+           return deletion.version >= stored.get_version(deletion.scan_time_ms.value_or(time_ms)) &&
                   !std::ranges::binary_search(deletion.kept_product_ids, product_id);
          });
 }
@@ -85,6 +96,7 @@ pb::Write extract_row_overrides(const pb::Write& write) {
   if (write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants()) {
     extract = write;
     extract.clear_versions();
+    extract.clear_scan_page();
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *extract.mutable_upload_images();
     *upload.mutable_image_ids() = write.upload_images().image_ids();

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,16 +28,25 @@ class IdFlags {
   std::vector<bool> flags_;
 };
 
+// The version that the log stores for a product's images.
+struct ProductVersion {
+  std::uint64_t version = 0;
+  TimeMs expiry_time_ms = 0;  // The log keeps it at least until then.
+
+  std::uint64_t get_version(TimeMs time_ms) const { return time_ms < expiry_time_ms ? version : 0; }
+};
+
 // Its size depends on the imported rows and the deletions of their merchants. Not thread-safe.
 class RowOverrides {
  public:
   RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId> product_ids,
                std::vector<MerchantId> merchant_ids, LogPosition start_position);
 
-  void add_write(const pb::Write& write);
-  // The deletion of an image or merchant spares a row whose product has a higher `version`.
+  void add_write(const pb::Write& write, TimeMs time_ms = 0);
+  // The deletion of an image or merchant spares a row whose product has a higher version at
+  // `time_ms`, and what it spared when it applied.
   bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
-                std::uint64_t version = 0) const;
+                const ProductVersion& stored = {}, TimeMs time_ms = 0) const;
   bool contains_image(ImageId image_id, std::uint64_t version = 0) const;
   bool is_imported_product(ProductId product_id) const { return products_.contains(product_id); }
 
@@ -44,9 +54,11 @@ class RowOverrides {
   struct MerchantDeletion {
     std::uint64_t version = 0;                // UINT64_MAX without one.
     std::vector<ProductId> kept_product_ids;  // Ascending.
+    std::optional<TimeMs> scan_time_ms;       // Of a finished_scan, which has no such list.
   };
 
-  void add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version);
+  void add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version,
+                    TimeMs time_ms);
 
   IdFlags images_;
   IdFlags products_;

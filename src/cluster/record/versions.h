@@ -8,8 +8,8 @@
 
 namespace kestrel::record {
 
-// For one write: the most pb::ProductOwners, and the most indexed products that it keeps.
-// Bounds its time in the log, and the size of its record.
+// For one write at feature level 3: the most pb::ProductOwners, and the most indexed products that
+// it keeps. Bounds its time in the log, and the size of its record.
 inline constexpr std::size_t kMaxProductOwnerCount = 100'000;
 
 bool changes_only_mode(const pb::VisibilityChange& change);

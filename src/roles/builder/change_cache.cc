@@ -33,11 +33,14 @@ void ChangeBlock::add_record(const pb::Record& record) {
     kept_products_[record.first_position()] = kept_products;
     kept_product_bytes_ += kept_products.SpaceUsedExcludingSelfLong();
   }
-  for (const auto& [change, ids] : record::list_row_changes(record.write(), import_id)) {
+  record::RowChangeList changes = record::list_row_changes(record.write(), import_id);
+  const std::span<const MerchantId> import_masks = record::list_import_masks(record.write());
+  if (!import_masks.empty()) changes = {{RowChange::kMaskMerchant, import_masks}};
+  for (const auto& [change, ids] : changes) {
     if (import_id != 0) staged_import_ids_[record.first_position()] = import_id;
     runs_.push_back({record.first_position(), static_cast<std::uint32_t>(ids.size()),
                      static_cast<std::uint8_t>(change), record.write().has_upload_images(),
-                     !kept_products.empty(), import_id != 0});
+                     !kept_products.empty(), import_id != 0, !import_masks.empty()});
     ids_.insert(ids_.end(), ids.begin(), ids.end());
   }
 }

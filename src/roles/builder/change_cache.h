@@ -31,7 +31,8 @@ class ChangeBlock {
                         {ids, run.id_count},
                         run.first_position,
                         run.is_upload,
-                        run.keeps_products ? &kept_products_.at(run.first_position) : nullptr});
+                        run.keeps_products ? &kept_products_.at(run.first_position) : nullptr,
+                        run.is_import_mask});
       }
       ids += run.id_count;
     }
@@ -47,7 +48,8 @@ class ChangeBlock {
     std::uint8_t change;
     bool is_upload;
     bool keeps_products;
-    bool is_staged;
+    bool is_staged : 1;
+    bool is_import_mask : 1;
   };
 
   std::vector<Run> runs_;

@@ -20,6 +20,11 @@ void ChangeSet::add_record(const pb::Record& record) {
                         &record.write().kept_products()};
     for (std::size_t index = 0; index < ids.size(); ++index) add_change(run, index);
   }
+  for (const MerchantId id : record::list_import_masks(record.write())) add_import_mask(id);
+}
+
+void ChangeSet::add_import_mask(MerchantId merchant_id) {
+  merchant_masks_[merchant_id].masks_imported_rows = true;
 }
 
 void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
@@ -37,6 +42,7 @@ void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
     case RowChange::kMaskProduct:
       return add_mask(product_masks_);
     case RowChange::kMaskMerchant: {
+      if (run.is_import_mask) return add_import_mask(id);
       const auto kept_ids = run.kept_products != nullptr
                                 ? record::find_kept_products(*run.kept_products, id)
                                 : std::span<const ProductId>();

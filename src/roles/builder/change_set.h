@@ -19,6 +19,7 @@ struct ChangeRun {
   LogPosition first_position;  // Of the record.
   bool is_upload;
   const record::KeptProductLists* kept_products = nullptr;  // Of the record. May be null.
+  bool is_import_mask = false;                              // See record::list_import_masks.
 };
 
 class ChangeSet {
@@ -46,6 +47,7 @@ class ChangeSet {
   }
 
  private:
+  void add_import_mask(MerchantId merchant_id);
   // Moves the remaining rows to the front, and returns their number.
   std::size_t compact_rows(std::span<ImageRow> rows) const;
 

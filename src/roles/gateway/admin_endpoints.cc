@@ -84,6 +84,15 @@ void edit_manifest(const Call& call, ManifestEditor edit, http::Response respons
        deadline, finish] { finish(commit_edit(log, client_id, api_key, edit, deadline)); });
 }
 
+// Returns false, after sending a 400, unless the body is an object without fields.
+bool read_empty_body(const Call& call) {
+  return call.read_body([](const http::JsonValue& body) { body.read_object({}); });
+}
+
+http::Response make_secret_response(http::JsonWriter& writer) {
+  return {.status = 201, .body = writer.take_text(), .headers = "Cache-Control: no-store\r\n"};
+}
+
 void write_key_fields(const pb::ApiKey& key, http::JsonWriter& writer) {
   writer.add_key("name").add_string(key.name());
   writer.add_key("scopes").begin_array();
@@ -137,7 +146,7 @@ void handle_request_handoff(const Call& call) {
 }
 
 void handle_request_rebuild(const Call& call) {
-  if (!call.read_body([](const http::JsonValue& body) { body.read_object({}); })) return;
+  if (!read_empty_body(call)) return;
   const auto edit = [](pb::Manifest& manifest, LogPosition) {
     manifest::request_rebuild(manifest);
     return Status();
@@ -158,8 +167,10 @@ http::Response render_keys(const Services& services, Deadline deadline) {
   const auto topology = services.cluster.get_topology();
   http::JsonWriter writer;
   writer.begin_object().add_key("keys").begin_array();
-  for (const pb::ApiKey& key : topology->manifest.api_keys()) {
-    write_key_fields(key, writer.begin_object());
+  for (const auto& [key, secret_count] : manifest::list_api_keys(topology->manifest)) {
+    write_key_fields(*key, writer.begin_object());
+    if (key->rotated_at_ms() != 0) writer.add_key("rotated_at").add_time(key->rotated_at_ms());
+    writer.add_key("secret_count").add_number(static_cast<std::uint64_t>(secret_count));
     writer.end_object();
   }
   return {.body = writer.end_array().end_object().take_text()};
@@ -177,9 +188,28 @@ void handle_create_key(const Call& call) {
   const auto edit = [key](pb::Manifest& manifest, LogPosition) {
     return manifest::add_api_key(manifest, key);
   };
-  edit_manifest(
-      call, edit,
-      {.status = 201, .body = writer.take_text(), .headers = "Cache-Control: no-store\r\n"});
+  edit_manifest(call, edit, make_secret_response(writer));
+}
+
+void handle_rotate_key(const Call& call) {
+  if (!read_empty_body(call)) return;
+  const std::string secret = generate_random_token(kKeyByteCount);
+  http::JsonWriter writer;
+  writer.begin_object().add_key("name").add_string(call.path_parameter);
+  writer.add_key("key").add_string(secret).end_object();
+  const auto edit = [name = std::string(call.path_parameter), sha256 = compute_sha256(secret)](
+                        pb::Manifest& manifest, LogPosition) {
+    return manifest::rotate_api_key(manifest, name, sha256, get_wall_time_ms());
+  };
+  edit_manifest(call, edit, make_secret_response(writer));
+}
+
+void handle_retire_secrets(const Call& call) {
+  if (!read_empty_body(call)) return;
+  const auto edit = [name = std::string(call.path_parameter)](pb::Manifest& manifest, LogPosition) {
+    return manifest::retire_old_secrets(manifest, name);
+  };
+  edit_manifest(call, edit, {200, "{}"}, /*is_urgent=*/true);
 }
 
 void handle_delete_key(const Call& call) {

@@ -70,6 +70,7 @@ void ApiHandler::handle_request(http::Exchange exchange) {
             .route = match.route,
             .path_parameter = match.path_parameter,
             .client_id = access.client_id,
+            .key_owner = access.key_owner,
             .has_read_scope = access.has_read_scope,
             .manifest_version = key_manifest_version_};
   const Status status = parse_parameters(match, call.parameters);
@@ -125,8 +126,11 @@ ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const
       return manifest::includes_scope(scope, required);
     });
   };
-  if (has_scope(route.scope))
-    return {.client_id = get_client_id(*key), .has_read_scope = has_scope(manifest::kReadScope)};
+  if (has_scope(route.scope)) {
+    return {.client_id = get_client_id(*key),
+            .key_owner = manifest::get_key_owner(*key),
+            .has_read_scope = has_scope(manifest::kReadScope)};
+  }
   return {http::make_error_response(
       403, "permission_denied",
       fmt::format("key \"{}\" lacks the {} scope", key->name(), route.scope))};

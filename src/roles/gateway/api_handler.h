@@ -27,6 +27,7 @@ class ApiHandler final : public http::Handler {
   struct Access {
     std::optional<http::Response> refusal;
     ClientId client_id = 0;  // 0 without a key.
+    std::uint64_t key_owner = 0;
     bool has_read_scope = false;
   };
 

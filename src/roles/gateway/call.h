@@ -98,7 +98,8 @@ struct Call {
   const Route* route;
   std::string_view path_parameter;  // Borrowed from the request.
   Parameters parameters;
-  ClientId client_id = 0;
+  ClientId client_id = 0;              // Identifies the secret.
+  std::uint64_t key_owner = 0;         // Identifies the key, across its rotations.
   bool has_read_scope = false;         // Whether the key may learn about hidden images.
   std::uint64_t manifest_version = 0;  // Of the manifest that authenticated the request.
 };

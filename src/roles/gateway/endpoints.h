@@ -32,6 +32,8 @@ void handle_request_rebuild(const Call& call);
 void handle_list_keys(const Call& call);
 http::Response render_keys(const Services& services, Deadline deadline);
 void handle_create_key(const Call& call);
+void handle_rotate_key(const Call& call);
+void handle_retire_secrets(const Call& call);
 void handle_delete_key(const Call& call);
 
 // status_endpoints.cc

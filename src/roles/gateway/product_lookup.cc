@@ -43,7 +43,8 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
     if (read_count_ > 0) return;
     if (!status_.ok()) return done_(status_);
     pb::ProductOwners owners;
-    for (const auto& [owner_id, product_id] : owners_) {
+    for (const auto& [owner_id, product_id, position] : owners_) {
+      if (position > 0) owners.add_positions(position);
       owners.add_owner_ids(owner_id);
       owners.add_product_ids(product_id);
     }
@@ -82,8 +83,10 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
     const std::vector<query::Image>& images = read->images;
     if ((read->coverage.is_partial() && (is_list || images.empty())) || Clock::now() > deadline_)
       return absl::UnavailableError("not every partition answered in time");
-    for (const query::Image& image : images)
-      owners_.emplace(is_list ? image.merchant_id : image.image_id, image.product_id);
+    for (const query::Image& image : images) {
+      owners_.emplace(is_list ? image.merchant_id : image.image_id, image.product_id,
+                      is_list ? 0 : image.position);
+    }
     // The last image of a full list is the first of the next page.
     const bool has_next_page = is_list && images.size() == limit;
     image_count_ += images.size() - (has_next_page ? 1 : 0);
@@ -102,7 +105,8 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
   std::deque<pb::ReadRequest> waiting_reads_;
   std::size_t read_count_ = 0;  // In progress.
   std::size_t image_count_ = 0;
-  absl::btree_set<std::pair<std::uint64_t, ProductId>> owners_;
+  // A merchant's products have no position.
+  absl::btree_set<std::tuple<std::uint64_t, ProductId, LogPosition>> owners_;
   Status status_;
 };
 

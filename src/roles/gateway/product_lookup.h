@@ -1,5 +1,6 @@
 // Asks the search nodes which products the deletion of images or merchants would affect, for a log
-// that has not indexed them. See pb::Write.product_owners.
+// that has not indexed them. See pb::Write.product_owners. The log asks for those of merchants only
+// at feature level 3; see merchant_scanner.h for later ones.
 #pragma once
 
 #include "roles/gateway/call.h"

@@ -1,5 +1,6 @@
 #include "cluster/record/versions.h"
 #include "roles/gateway/endpoints.h"
+#include "roles/gateway/merchant_scanner.h"
 #include "roles/gateway/product_lookup.h"
 #include "roles/gateway/write_json.h"
 
@@ -85,13 +86,31 @@ std::uint64_t compute_request_fingerprint(const Call& call, const http::JsonValu
                           body.compute_fingerprint());
 }
 
-void submit_write(const Call& call, pb::Write write, std::uint64_t request_fingerprint,
-                  Deadline deadline);
+// One write request, across the appends that a late deletion needs.
+struct Submission {
+  Call call;
+  std::uint64_t request_fingerprint;
+  Deadline deadline;
+  bool has_scanned = false;
+  std::size_t page_count = 0;  // See ScanResult.
+};
 
-void resubmit_with_product_owners(const Call& call, const pb::Write& deletion,
-                                  LogPosition min_position, std::uint64_t request_fingerprint,
-                                  Deadline deadline) {
-  auto resubmit = [=, write = deletion](Result<pb::ProductOwners> owners) mutable {
+log_client::AppendOptions make_append_options(const Submission& submission) {
+  const Call& call = submission.call;
+  return {.idempotency_key = call.get_request().idempotency_key.value_or(""),
+          .key_owner = call.key_owner,
+          .request_fingerprint = submission.request_fingerprint,
+          .deadline = submission.deadline,
+          .authorize = std::bind_front(&ClusterState::authorize_write,
+                                       &call.worker->services.cluster, call.client_id)};
+}
+
+void submit_write(const Submission& submission, pb::Write write);
+
+void resubmit_with_product_owners(const Submission& submission, const pb::Write& deletion,
+                                  LogPosition min_position) {
+  auto resubmit = [submission, write = deletion](Result<pb::ProductOwners> owners) mutable {
+    const Call& call = submission.call;
     if (absl::IsResourceExhausted(owners.status()))
       return send_version_conflict(call, get_message(owners.status()));
     if (!owners.ok()) {
@@ -101,38 +120,73 @@ void resubmit_with_product_owners(const Call& call, const pb::Write& deletion,
                                  get_message(owners.status()));
     }
     *write.mutable_product_owners() = *std::move(owners);
-    submit_write(call, std::move(write), request_fingerprint, deadline);
+    submit_write(submission, std::move(write));
   };
   // Leaves time for the second append.
-  find_product_owners(call, deletion, min_position, deadline - kWriteTimeout / 4,
-                      std::move(resubmit));
+  find_product_owners(submission.call, deletion, min_position,
+                      submission.deadline - kWriteTimeout / 4, std::move(resubmit));
 }
 
-void submit_write(const Call& call, pb::Write write, std::uint64_t request_fingerprint,
-                  Deadline deadline) {
+// Only a 503 tells a client that a write may have changed something. `code` applies unless the
+// request has advanced the scan.
+void send_unfinished_deletion(const Submission& submission, std::string_view code,
+                              const Status& error) {
+  if (is_revoked_key_error(error))
+    return submission.call.send_response(make_unauthenticated_response(get_message(error)));
+  submission.call.send_error(
+      503, submission.page_count > 0 ? "deletion_in_progress" : code,
+      "versions: a higher one has saved images of a merchant, and not all of the others are "
+      "deleted yet; send the request again to continue: " +
+          get_message(error));
+}
+
+void resubmit_after_scan(Submission submission, const pb::Write& deletion,
+                         const pb::AppendResponse& rejection) {
+  if (Clock::now() >= submission.deadline) {
+    return send_unfinished_deletion(submission, "log_unavailable",
+                                    absl::UnavailableError("the request has timed out"));
+  }
+  submission.has_scanned = true;
+  auto resubmit = [submission, deletion](const ScanResult& result) mutable {
+    submission.page_count += result.page_count;
+    if (!result.append_status.ok())
+      return send_unfinished_deletion(submission, "log_unavailable", result.append_status);
+    if (!result.read_status.ok())
+      return send_unfinished_deletion(submission, "incomplete_coverage", result.read_status);
+    submit_write(submission, deletion);
+  };
+  scan_merchants(submission.call, rejection, make_append_options(submission), std::move(resubmit));
+}
+
+// Returns false if `response` is the result of the versioned deletion of images or merchants.
+bool continue_deletion(const Submission& submission, const pb::Write& deletion,
+                       const pb::AppendResponse& response) {
+  if (response.outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN && !deletion.has_product_owners()) {
+    resubmit_with_product_owners(submission, deletion, response.last_position());
+  } else if (response.outcome() == pb::APPEND_OUTCOME_SCAN_REQUIRED) {
+    resubmit_after_scan(submission, deletion, response);
+  } else if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED && submission.has_scanned) {
+    send_unfinished_deletion(submission, "log_unavailable",
+                             absl::UnavailableError(response.message()));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void submit_write(const Submission& submission, pb::Write write) {
   WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
                        write.upload_images().replaces_product(), record::list_versioned_ids(write)};
   std::optional<pb::Write> deletion;
-  if (!write.versions().empty() && !write.has_product_owners() &&
-      (write.has_delete_images() || write.has_delete_merchants())) {
+  if (!write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants()))
     deletion = write;
-  }
-  call.worker->appends.append(
-      std::move(write),
-      {.idempotency_key = call.get_request().idempotency_key.value_or(""),
-       .key_owner = call.client_id,
-       .request_fingerprint = request_fingerprint,
-       .deadline = deadline,
-       .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
-                                    call.client_id)},
-      [=, summary = std::move(summary),
+  submission.call.worker->appends.append(
+      std::move(write), make_append_options(submission),
+      [submission, summary = std::move(summary),
        deletion = std::move(deletion)](const Result<pb::AppendResponse>& response) {
-        if (deletion && response.ok() &&
-            response->outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN) {
-          return resubmit_with_product_owners(call, *deletion, response->last_position(),
-                                              request_fingerprint, deadline);
-        }
-        send_append_result(call, summary, response);
+        if (deletion && response.ok() && continue_deletion(submission, *deletion, *response))
+          return;
+        send_append_result(submission.call, summary, response);
       });
 }
 
@@ -153,7 +207,7 @@ void append_write(const Call& call,
   if (!call.read_body(read_request)) return;
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
-  submit_write(call, std::move(write), request_fingerprint, *deadline);
+  submit_write({call, request_fingerprint, *deadline}, std::move(write));
 }
 
 void append_id_list(const Call& call, std::string_view field_name,

@@ -1,9 +1,9 @@
 // The memory of the applied records that a search node retains for joining segments.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
+#include "cluster/record/merchant_scan.h"
 #include "index/hot/hot_index.h"
 #include "roles/search_node/segment_table.h"
 #include "support/search_node_fixture.h"
@@ -24,8 +24,8 @@ class RecordObserver final : public ServedSegment {
   }
 };
 
-TEST(RetainedRecordsTest, KnownIssueLateDeletionsAreRetainedBeyondTheMemoryLimit) {
-  constexpr std::size_t kProductCount = 100'000;
+TEST(RetainedRecordsTest, LateDeletionsAreRetainedWithinTheMemoryLimit) {
+  constexpr std::size_t kImageCount = 100'000;
   constexpr LogPosition kDeletionCount = 20;
   NodeOptions options;
   options.memory_limit_bytes = 8 << 20;
@@ -35,21 +35,21 @@ TEST(RetainedRecordsTest, KnownIssueLateDeletionsAreRetainedBeyondTheMemoryLimit
   const auto segment = std::make_shared<RecordObserver>();
   ASSERT_OK(table.join_segment(segment, {}));
   pb::Record record;
-  record.mutable_write()->mutable_delete_merchants()->add_ids(1);
-  auto& kept_products = *record.mutable_write()->add_kept_products();
-  for (ProductId id = 1; id <= kProductCount; ++id) kept_products.add_product_ids(id);
-  while (state.position < kDeletionCount) {
-    record.set_first_position(++state.position);
-    record.set_last_position(state.position);
+  record.mutable_write()->mutable_scan_page()->set_version(1);
+  for (ImageId id = 1; id <= record::kMaxScanPageSize; ++id)
+    record.mutable_write()->mutable_delete_images()->add_ids(id);
+  while (state.position < kDeletionCount * kImageCount) {
+    record.set_first_position(state.position + 1);
+    record.set_last_position(state.position += record::kMaxScanPageSize);
     table.add_record(record, state);
     table.apply_pending_batch();
   }
-  ASSERT_EQ(segment->applied_records.size(), kDeletionCount);
+  ASSERT_EQ(segment->applied_records.size(), state.position / record::kMaxScanPageSize);
   const std::size_t retained_bytes =
-      kProductCount * sizeof(ProductId) *
+      record.SpaceUsedLong() *
       std::ranges::count_if(segment->applied_records,
                             [](const auto& applied) { return !applied.expired(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(retained_bytes, options.memory_limit_bytes), "retained_bytes");
+  EXPECT_LT(retained_bytes, options.memory_limit_bytes);
 }
 
 }  // namespace

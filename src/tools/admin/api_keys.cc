@@ -35,12 +35,29 @@ Status revoke_api_key(log_client::LogClient& client, const std::string& name) {
   return client.update_manifest(remove_key, make_deadline(kTimeout)).status();
 }
 
+Result<std::string> rotate_api_key(log_client::LogClient& client, const std::string& name) {
+  std::string secret = generate_random_token(32);
+  const auto add_secret = [&](pb::ManifestUpdate& update) {
+    return manifest::rotate_api_key(*update.mutable_manifest(), name, compute_sha256(secret),
+                                    get_wall_time_ms());
+  };
+  RETURN_IF_ERROR(client.update_manifest(add_secret, make_deadline(kTimeout)).status());
+  return secret;
+}
+
+Status retire_old_secrets(log_client::LogClient& client, const std::string& name) {
+  const auto remove_secrets = [&](pb::ManifestUpdate& update) {
+    return manifest::retire_old_secrets(*update.mutable_manifest(), name);
+  };
+  return client.update_manifest(remove_secrets, make_deadline(kTimeout)).status();
+}
+
 Result<std::string> format_api_keys(log_client::LogClient& client) {
   ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(make_deadline(kTimeout)));
-  Table table = {{"NAME", "SCOPES", "CREATED"}};
-  for (const pb::ApiKey& key : state.manifest().api_keys()) {
-    table.push_back(
-        {key.name(), absl::StrJoin(key.scopes(), ","), format_time(key.created_at_ms())});
+  Table table = {{"NAME", "SCOPES", "CREATED", "SECRETS"}};
+  for (const auto& [key, secret_count] : manifest::list_api_keys(state.manifest())) {
+    table.push_back({key->name(), absl::StrJoin(key->scopes(), ","),
+                     format_time(key->created_at_ms()), std::to_string(secret_count)});
   }
   return format_table(table);
 }

@@ -9,7 +9,10 @@ namespace kestrel::admin {
 Result<std::string> create_api_key(log_client::LogClient& client, const std::string& name,
                                    const std::vector<std::string>& scopes);
 Status revoke_api_key(log_client::LogClient& client, const std::string& name);
-// Returns a table of names, scopes and creation times.
+// Returns a further secret of the key. The earlier ones stay valid until retire_old_secrets.
+Result<std::string> rotate_api_key(log_client::LogClient& client, const std::string& name);
+Status retire_old_secrets(log_client::LogClient& client, const std::string& name);
+// Returns a table with one row for each key.
 Result<std::string> format_api_keys(log_client::LogClient& client);
 
 }  // namespace kestrel::admin

@@ -12,14 +12,28 @@ struct KeyArguments {
   std::vector<std::string> scopes;
 };
 
+// `remedy` says what to do if the only copy of the secret is lost.
+Status print_secret(const std::string& secret, std::string_view remedy) {
+  fmt::print("{}\n", secret);
+  if (std::fflush(stdout) == 0) return {};
+  return make_error(StatusCode::kDataLoss, "cannot print the key: {}. {}", std::strerror(errno),
+                    remedy);
+}
+
 Status create_key(log_client::LogClient& client, const KeyArguments& arguments) {
   ASSIGN_OR_RETURN(const std::string secret,
                    admin::create_api_key(client, arguments.name, arguments.scopes));
-  fmt::print("{}\n", secret);
-  if (std::fflush(stdout) == 0) return {};
-  return make_error(StatusCode::kDataLoss,
-                    "cannot print the key: {}. Revoke name={}, and create it again",
-                    std::strerror(errno), arguments.name);
+  return print_secret(secret, fmt::format("Revoke name={}, and create it again", arguments.name));
+}
+
+Status rotate_key(log_client::LogClient& client, const KeyArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::string secret, admin::rotate_api_key(client, arguments.name));
+  return print_secret(secret, fmt::format("Rotate name={} again before you retire its old secrets",
+                                          arguments.name));
+}
+
+Status retire_secrets(log_client::LogClient& client, const KeyArguments& arguments) {
+  return admin::retire_old_secrets(client, arguments.name);
 }
 
 Status list_keys(log_client::LogClient& client, const KeyArguments&) {
@@ -54,9 +68,13 @@ void add_key_command(CLI::App& app) {
       ->allow_extra_args(false)
       ->required();
   add_command("list", "List names and scopes", list_keys);
-  add_command("revoke", "Revoke a key", revoke_key)
-      ->add_option("name", arguments->name, "Name of the key")
-      ->required();
+  for (CLI::App* command :
+       {add_command("rotate", "Print a new secret for a key, whose old ones stay valid",
+                    rotate_key),
+        add_command("retire", "Revoke all secrets of a key but the newest", retire_secrets),
+        add_command("revoke", "Revoke a key with all its secrets", revoke_key)}) {
+    command->add_option("name", arguments->name, "Name of the key")->required();
+  }
 }
 
 }  // namespace kestrel::cli

@@ -38,11 +38,9 @@ Status UploadFilter::adopt_committed_versions(log_client::LogClient& client) {
   return {};
 }
 
-std::uint64_t UploadFilter::get_version(const ImageRow& row) const {
+record::ProductVersion UploadFilter::get_version(const ImageRow& row) const {
   const auto stored = stored_versions_.find(row.product_id);
-  const bool is_stored =
-      stored != stored_versions_.end() && stored->second.expiry_time_ms > log_time_ms_;
-  return is_stored ? stored->second.version : 0;
+  return stored != stored_versions_.end() ? stored->second : record::ProductVersion();
 }
 
 void UploadFilter::add_versions(const pb::Write& write) {
@@ -59,7 +57,7 @@ void UploadFilter::add_versions(const pb::Write& write) {
   for (int index = 0; index < list.ids_size(); ++index) {
     if (!overrides_.is_imported_product(list.ids(index))) continue;
     const TimeMs age_hours = index < list.ages_hours_size() ? list.ages_hours(index) : 0;
-    StoredVersion& stored =
+    record::ProductVersion& stored =
         (import_id == 0 ? stored_versions_ : staged_versions_[import_id])[list.ids(index)];
     if (stored.expiry_time_ms <= log_time_ms_)
       stored = {list.versions(index), expiry_time_ms - age_hours * 3'600'000};
@@ -67,7 +65,8 @@ void UploadFilter::add_versions(const pb::Write& write) {
 }
 
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
-  if (!is_overridden(row) || overrides_.contains_image(row.image_id, get_version(row)) ||
+  if (!is_overridden(row) ||
+      overrides_.contains_image(row.image_id, get_version(row).get_version(log_time_ms_)) ||
       movable_images_.contains({row.image_id, row.product_id}) || is_saved(row) ||
       deleted_images_.get_flag(row.image_id)) {
     return false;
@@ -103,7 +102,7 @@ void UploadFilter::add_overrides(const pb::Write& write) {
       upload.replaces_product() && !write.versions().empty() &&
       write.versions(0) <=
           file_versions_.find_version({pb::VERSION_KIND_IMAGES, upload.product_ids(0)});
-  if (!precedes_files) return overrides_.add_write(write);
+  if (!precedes_files) return overrides_.add_write(write, log_time_ms_);
   pb::Write product_deletion;
   product_deletion.mutable_delete_products()->add_ids(upload.product_ids(0));
   overrides_.add_write(product_deletion);

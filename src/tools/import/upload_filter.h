@@ -35,7 +35,8 @@ class UploadFilter {
            !(overwritten_ && overwritten_->contains(row.image_id, row.product_id, row.merchant_id));
   }
   bool is_overridden(const ImageRow& row) const {
-    return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row));
+    return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row),
+                               log_time_ms_);
   }
   // Whether only the row's product or merchant is overridden. The row would then have replaced the
   // image of an earlier import, and been deleted, so that image must be deleted instead.
@@ -43,14 +44,10 @@ class UploadFilter {
 
  private:
   using Owner = std::pair<ProductId, MerchantId>;
-  struct StoredVersion {
-    std::uint64_t version = 0;
-    TimeMs expiry_time_ms = 0;  // The log keeps it at least until then.
-  };
-  using Versions = absl::flat_hash_map<ProductId, StoredVersion>;  // Of the rows' products.
+  using Versions = absl::flat_hash_map<ProductId, record::ProductVersion>;  // Of the rows.
 
-  // The one that the log stores for the row's product, or 0. The command's own precede its rows.
-  std::uint64_t get_version(const ImageRow& row) const;
+  // The one that the log stores for the row's product. The command's own precede its rows.
+  record::ProductVersion get_version(const ImageRow& row) const;
   void add_versions(const pb::Write& write);
   Status adopt_committed_versions(log_client::LogClient& client);
   void add_record(const pb::Record& record);

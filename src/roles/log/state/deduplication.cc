@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "cluster/manifest/feature_level.h"
-#include "cluster/manifest/key_id.h"
 
 namespace kestrel::log {
 namespace {
@@ -94,24 +93,18 @@ std::optional<pb::AppendResponse> KeyTable::find_response(
   return std::nullopt;
 }
 
-std::optional<pb::AppendResponse> KeyTable::find_revoked_response(
-    const pb::AppendIdentity& identity, const pb::Manifest& manifest) const {
-  if (manifest.feature_level() < manifest::kRevokedKeyLevel) return std::nullopt;
+std::vector<KeyTable::OwnedWrite> KeyTable::list_equal_writes(
+    const pb::AppendIdentity& identity) const {
   const Hash128 hash = load_key(identity, 0);
-  std::optional<pb::AppendResponse> latest;
+  std::vector<OwnedWrite> writes;
   for (const auto& generation : generations_) {
-    std::vector<Hash128> keys = generation.keys->list_keys(hash[0]);
-    std::ranges::sort(keys);  // Every replica must choose the same of two writes at one position.
-    for (const Hash128& key : keys) {
+    for (const Hash128& key : generation.keys->list_keys(hash[0])) {
       const std::optional<AcceptedWrite> write = generation.keys->find_write(key);
-      if (write && is_same_request(identity, *write) &&
-          !manifest::has_api_key(manifest, key[1] ^ hash[1]) &&
-          (!latest || latest->last_position() < write->last_position)) {
-        latest = make_response(identity, *write, generation.keys->find_stale_items(key));
-      }
+      if (write && is_same_request(identity, *write))
+        writes.push_back({key[1] ^ hash[1], write->last_position});
     }
   }
-  return latest;
+  return writes;
 }
 
 std::size_t KeyTable::get_charge() const {

@@ -39,10 +39,12 @@ class KeyTable {
   // Returns the response to a repeat of the key, if it is stored. A key that was added without its
   // owner, or below kKeyOwnerLevel, matches every owner.
   std::optional<pb::AppendResponse> find_response(const pb::AppendIdentity& identity) const;
-  // Returns the response to the latest equal write with this key whose owner `manifest` has
-  // revoked. That owner cannot retry, so its successor's request counts as the retry.
-  std::optional<pb::AppendResponse> find_revoked_response(const pb::AppendIdentity& identity,
-                                                          const pb::Manifest& manifest) const;
+  struct OwnedWrite {
+    std::uint64_t key_owner;
+    LogPosition last_position;
+  };
+  // Only for feature level 3. Returns the equal writes of all owners with this key, in any order.
+  std::vector<OwnedWrite> list_equal_writes(const pb::AppendIdentity& identity) const;
   void add_key(const pb::AppendIdentity& identity, const pb::AppendResponse& acceptance,
                TimeMs time_ms, std::uint32_t feature_level);
   void expire_keys(TimeMs time_ms);

@@ -1,12 +1,10 @@
-// The size of the lists of products that a late deletion of a merchant keeps.
-#include <gtest/gtest-spi.h>
+// The size of the lists of products that a late deletion of a merchant keeps at feature level 3.
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
 
+#include "roles/log/state/level_3_rules.h"
 #include "roles/log/state/record_index.h"
-#include "roles/log/state/version_table.h"
 #include "support/log_writes.h"
 
 namespace kestrel::log {
@@ -29,7 +27,7 @@ Result<record::KeptProductLists> find_kept_products(std::size_t product_count) {
   pb::Write deletion;
   deletion.mutable_delete_merchants()->add_ids(kTestMerchantId);
   deletion.add_versions(12);
-  return table.find_kept_products(deletion);
+  return level_3::find_kept_products(table, deletion);
 }
 
 TEST(KeptProductsTest, DeletionKeeps100000Products) {
@@ -38,9 +36,8 @@ TEST(KeptProductsTest, DeletionKeeps100000Products) {
   EXPECT_EQ(lists->at(0).product_ids_size(), 100'000);
 }
 
-TEST(KeptProductsTest, KnownIssueDeletionCannotKeepOver100000Products) {
-  const std::string error = get_message(find_kept_products(100'001).status());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "that one write can keep");
+TEST(KeptProductsTest, DeletionOfMoreProductsIsRejected) {
+  EXPECT_TRUE(absl::IsResourceExhausted(find_kept_products(100'001).status()));
 }
 
 // One response holds all records of a block, so their size must be bounded.
@@ -77,12 +74,6 @@ std::vector<std::size_t> measure_snapshot_blocks() {
 
 TEST(KeptProductsTest, SnapshotBlocksStaySmall) {
   EXPECT_LT(std::ranges::max(measure_snapshot_blocks()), 36'000'000);
-}
-
-TEST(KeptProductsTest, KnownIssueKeptProductsStayInMemory) {
-  const std::vector<std::size_t> sizes = measure_snapshot_blocks();
-  const std::size_t index_bytes = std::reduce(sizes.begin(), sizes.end());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(index_bytes, 10'000'000), "index_bytes");
 }
 
 }  // namespace

@@ -6,8 +6,10 @@
 #include "cluster/log_client/staged_copy.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/record/merchant_scan.h"
 #include "cluster/record/row_overrides.h"
 #include "cluster/record/versions.h"
+#include "roles/log/state/level_3_rules.h"
 
 namespace kestrel::log {
 namespace {
@@ -91,6 +93,7 @@ std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
   requests_.expire_requests(entry.time_ms, entry.index);
   if (get_required_feature_level() >= manifest::kTimeJumpLevel) keys_.skip_time_jump(entry.time_ms);
   keys_.expire_keys(entry.time_ms);
+  scans_.expire_scans(entry.time_ms);
   const RecordCursor previous{state_.position, state_.time_ms, state_.uploaded_image_count};
   pb::LogCommand command;
   pb::AppendResponse response =
@@ -134,18 +137,6 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
   return keys_.find_response(identity);
 }
 
-bool LogStateMachine::is_redundant(const pb::Write& write) const {
-  if (!write.versions().empty()) {
-    const auto stale_indexes = versions_.find_stale_items(write);
-    return stale_indexes.ok() && std::ssize(*stale_indexes) == write.versions_size();
-  }
-  const auto is_delisted = [&](ProductId id) { return delisted_products_.contains(id); };
-  if (write.has_delist_products())
-    return std::ranges::all_of(write.delist_products().ids(), is_delisted);
-  return write.has_relist_products() &&
-         std::ranges::none_of(write.relist_products().ids(), is_delisted);
-}
-
 std::optional<pb::AppendResponse> LogStateMachine::check_product_owners(
     const pb::Write& write) const {
   if (write.has_product_owners() || !versions_.may_precede_unindexed_product(write))
@@ -158,16 +149,16 @@ std::optional<pb::AppendResponse> LogStateMachine::check_product_owners(
 
 std::optional<pb::AppendResponse> LogStateMachine::check_revoked_keys(
     const pb::LogCommand& command) const {
-  const auto revoked = keys_.find_revoked_response(command.identity(), *state_.manifest);
-  // A retry must not change anything, and another client's write must not succeed without its
-  // effect. Only a redundant write satisfies both.
-  if (!revoked || is_redundant(command.write())) return std::nullopt;
+  if (get_required_feature_level() != manifest::kRevokedKeyLevel) return std::nullopt;
+  const std::optional<LogPosition> position =
+      level_3::find_revoked_write(command, *state_.manifest, keys_, versions_, delisted_products_);
+  if (!position) return std::nullopt;
   if (auto rejection = check_product_owners(command.write())) return rejection;
   return make_rejection(
       pb::APPEND_OUTCOME_KEY_CONFLICT,
       fmt::format("a revoked API key saved this write with this Idempotency-Key, at "
                   "log_position={}; use another Idempotency-Key to apply it again",
-                  revoked->last_position()));
+                  *position));
 }
 
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
@@ -181,6 +172,7 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
                           fmt::format("more than {} idempotency keys in 24 hours", max_key_count_));
   }
   pb::Write& write = *command.mutable_write();
+  if (write.has_scan_page()) return apply_scan_page(std::move(write), time_ms);
   pb::AppendResponse response = write.versions().empty()
                                     ? apply_write(std::move(write), time_ms)
                                     : apply_versioned_write(std::move(write), time_ms);
@@ -212,17 +204,63 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
         pb::APPEND_OUTCOME_IMPORT_PENDING,
         "version: the bulk import in progress has an equal or higher one; retry after it");
   }
-  if (auto rejection = check_product_owners(write)) return *rejection;
-  Result<record::KeptProductLists> kept_products = versions_.find_kept_products(write);
-  if (!kept_products.ok())
-    return make_rejection(pb::APPEND_OUTCOME_VERSION_CONFLICT, get_message(kept_products.status()));
+  const bool may_scan = write.has_delete_merchants() && scans_merchants();
+  if (!may_scan) {
+    if (auto rejection = check_product_owners(write)) return *rejection;
+    Result<record::KeptProductLists> kept = level_3::find_kept_products(versions_, write);
+    if (!kept.ok())
+      return make_rejection(pb::APPEND_OUTCOME_VERSION_CONFLICT, get_message(kept.status()));
+    *entry_edit_.mutable_kept_products() = *kept;
+    *write.mutable_kept_products() = *std::move(kept);
+  }
   entry_edit_.mutable_stale_indexes()->Assign(stale_indexes->begin(), stale_indexes->end());
   entry_edit_.mutable_superseded_indexes()->Assign(superseded.begin(), superseded.end());
-  *entry_edit_.mutable_kept_products() = *kept_products;
-  *write.mutable_kept_products() = *std::move(kept_products);
-  pb::AppendResponse response = apply_write(std::move(write), time_ms);
+  pb::AppendResponse response = may_scan ? apply_merchant_deletion(std::move(write), time_ms)
+                                         : apply_write(std::move(write), time_ms);
   *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
   return response;
+}
+
+pb::AppendResponse LogStateMachine::apply_merchant_deletion(pb::Write write, TimeMs time_ms) {
+  MerchantScans::Progress progress =
+      scans_.prepare_deletion(write, versions_, state_.position, time_ms);
+  pb::ScanCompletion& completion = progress.completion;
+  if (progress.unfinished_scans.empty() && completion.indexes().empty())
+    return apply_write(std::move(write), time_ms);
+  // No read finds the import's rows yet, and its builds may have passed this position.
+  if (state_.manifest->has_pending_import()) {
+    return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
+                          "versions: a higher one has saved images of the merchant, which cannot "
+                          "be compared while a bulk import is in progress; retry after it, and "
+                          "suspend the merchant to hide its images until then");
+  }
+  if (!progress.unfinished_scans.empty()) {
+    pb::AppendResponse rejection =
+        make_rejection(pb::APPEND_OUTCOME_SCAN_REQUIRED, "the deletion needs a scan");
+    rejection.set_last_position(state_.position);
+    for (pb::MerchantScan& scan : progress.unfinished_scans)
+      *rejection.add_scans() = std::move(scan);
+    return rejection;
+  }
+  completion.mutable_finished_scan()->set_precedes_import(
+      state_.manifest->imported_through_position() == 0);
+  pb::AppendResponse response;
+  for (pb::Write& part : record::split_scanned_deletion(completion, write))
+    response = apply_write(std::move(part), time_ms);
+  *entry_edit_.mutable_scan_completion() = std::move(completion);
+  return response;
+}
+
+pb::AppendResponse LogStateMachine::apply_scan_page(pb::Write write, TimeMs time_ms) {
+  const Result<std::vector<bool>> are_spared = scans_.apply_page(write, versions_, time_ms);
+  if (const Status& status = are_spared.status(); !status.ok()) {
+    return make_rejection(
+        absl::IsAborted(status) ? pb::APPEND_OUTCOME_SCAN_REQUIRED : pb::APPEND_OUTCOME_INVALID,
+        get_message(status));
+  }
+  entry_edit_.set_spared_images(record::encode_spared_images(*are_spared));
+  record::remove_spared_images(entry_edit_.spared_images(), write);
+  return apply_write(std::move(write), time_ms);
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
@@ -362,12 +400,24 @@ bool LogStateMachine::checks_import_conflicts() const {
   return get_required_feature_level() >= manifest::kImportConflictLevel;
 }
 
+bool LogStateMachine::scans_merchants() const {
+  return get_required_feature_level() >= manifest::kMerchantScanLevel;
+}
+
+LogPosition LogStateMachine::get_max_saved_position(const pb::Record& record) const {
+  if (!scans_merchants()) return 0;
+  // The versions of a bulk import belong to its rows, which precede every upload.
+  const bool is_staged = record.write().import_origin().import_id() != 0;
+  return is_staged ? state_.manifest->pending_import().last_position() : record.last_position();
+}
+
 void LogStateMachine::advance_version_time(TimeMs time_ms) {
   const auto advance_table = [&](VersionTable& table) {
     table.advance_time(time_ms);
     const bool orders_removals = get_required_feature_level() >= manifest::kRemovalVersionLevel;
     table.set_allows_overflow(orders_removals);
     if (orders_removals) table.enable_replacement_index();
+    if (scans_merchants()) table.enable_positions(state_.position);
   };
   advance_table(versions_);
   if (staged_versions_) advance_table(*staged_versions_);
@@ -399,9 +449,12 @@ Status LogStateMachine::commit_record(pb::Record record) {
   } else {
     overrides_ = OverrideWindow(state_.position);
   }
-  log_client::edit_copies(write, versions_, staged_versions_,
-                          [&](VersionTable& table) { table.add_versions(write); });
+  log_client::edit_copies(write, versions_, staged_versions_, [&](VersionTable& table) {
+    table.add_versions(write, get_max_saved_position(record));
+  });
   log_client::finish_staging(pending_import_id, *state_.manifest, versions_, staged_versions_);
+  if (pending_import_id != state_.manifest->pending_import().id()) scans_.clear_scans();
+  scans_.add_record(record, versions_);
   entry_records_->push_back(std::move(record));
   return {};
 }
@@ -472,6 +525,7 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   parts.push_back(index_.capture_snapshot());
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
+  parts.push_back(scans_.capture_snapshot());
   parts.push_back(versions_.capture_snapshot());
   if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
   return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
@@ -491,6 +545,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   state_ = {};
   requests_ = {};
   keys_ = {};
+  scans_.clear_scans();
   versions_.clear_versions();
   const VersionTable empty_versions = versions_;
   staged_versions_.reset();
@@ -516,6 +571,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
+    if (block.has_merchant_scans()) scans_.restore_block(block.merchant_scans());
     if (block.are_versions_staged()) {
       if (!staged_versions_) staged_versions_ = empty_versions;
       staged_versions_->restore_block(block.version_block());

@@ -6,6 +6,7 @@
 #include "roles/log/replica/state_machine.h"
 #include "roles/log/state/deduplication.h"
 #include "roles/log/state/deferred_rules.h"
+#include "roles/log/state/merchant_scans.h"
 #include "roles/log/state/override_window.h"
 #include "roles/log/state/product_set.h"
 #include "roles/log/state/record_index.h"
@@ -77,8 +78,9 @@ class LogStateMachine final : public replica::StateMachine {
   pb::AppendResponse apply_versioned_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_restored_records(pb::RecordList& list);
-  // Whether `write` is known to change nothing.
-  bool is_redundant(const pb::Write& write) const;
+  // Requires a versioned deletion of merchants without stale items.
+  pb::AppendResponse apply_merchant_deletion(pb::Write write, TimeMs time_ms);
+  pb::AppendResponse apply_scan_page(pb::Write write, TimeMs time_ms);
   // Each returns the rejection, if any.
   std::optional<pb::AppendResponse> check_product_owners(const pb::Write& write) const;
   std::optional<pb::AppendResponse> check_revoked_keys(const pb::LogCommand& command) const;
@@ -87,6 +89,9 @@ class LogStateMachine final : public replica::StateMachine {
   std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);
   void stamp_delisted_images(pb::ImageUpload& upload);
   bool checks_import_conflicts() const;
+  bool scans_merchants() const;
+  // Returns the argument of VersionTable::add_versions for a record that has been applied.
+  LogPosition get_max_saved_position(const pb::Record& record) const;
   void advance_version_time(TimeMs time_ms);
   Status commit_record(pb::Record record);
   void publish_changes();
@@ -105,6 +110,7 @@ class LogStateMachine final : public replica::StateMachine {
   RequestTable requests_;
   KeyTable keys_;
   VersionTable versions_;
+  MerchantScans scans_;
   RecordIndex index_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
   std::shared_ptr<std::vector<pb::Record>> entry_records_ =

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "cluster/record/import_overrides.h"
+#include "cluster/record/merchant_scan.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::log {
@@ -48,12 +49,14 @@ bool matches_checksum(const pb::IndexBlock& block, const pb::Record& record) {
          std::ranges::count(block.record_checksums(), compute_record_checksum(record)) > 0;
 }
 
-void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
+// Returns the writes of the entry's records.
+std::vector<pb::Write> apply_entry_edit(const pb::EntryEdit& edit, pb::Write write) {
+  if (write.has_scan_page()) record::remove_spared_images(edit.spared_images(), write);
   record::remove_stale_items(std::span(edit.stale_indexes().data(), edit.stale_indexes_size()),
                              write);
   record::remove_superseded_parts(
       std::span(edit.superseded_indexes().data(), edit.superseded_indexes_size()), write);
-  *write.mutable_kept_products() = edit.kept_products();
+  if (!edit.kept_products().empty()) *write.mutable_kept_products() = edit.kept_products();
   if (edit.has_staged_delistings()) {
     *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
   }
@@ -62,6 +65,11 @@ void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
     record::remove_imported_items(
         write, [&](const auto&) { return std::ranges::binary_search(indexes, index++); });
   }
+  if (edit.has_scan_completion())
+    return record::split_scanned_deletion(edit.scan_completion(), write);
+  std::vector<pb::Write> writes;
+  writes.push_back(std::move(write));
+  return writes;
 }
 
 }  // namespace
@@ -94,6 +102,10 @@ RecordCursor get_first_cursor(const pb::IndexBlock& block) {
           block.previous_uploaded_image_count()};
 }
 
+RecordCursor get_end_cursor(const pb::Record& record) {
+  return {record.last_position(), record.time_ms(), record.uploaded_image_count()};
+}
+
 // Ends at the first entry that cannot be parsed.
 std::vector<pb::Record> convert_entries(const pb::IndexBlock& block,
                                         std::span<const replica::CommittedEntry> entries,
@@ -109,19 +121,22 @@ std::vector<pb::Record> convert_entries(const pb::IndexBlock& block,
     if (command.has_write()) {
       const auto edit = std::ranges::lower_bound(block.entry_edits(), entry_offset, {},
                                                  &pb::EntryEdit::entry_offset);
-      if (edit != block.entry_edits().end() && edit->entry_offset() == entry_offset) {
-        apply_entry_edit(*edit, *command.mutable_write());
+      const bool has_edit =
+          edit != block.entry_edits().end() && edit->entry_offset() == entry_offset;
+      for (pb::Write& write : apply_entry_edit(has_edit ? *edit : pb::EntryEdit::default_instance(),
+                                               std::move(*command.mutable_write()))) {
+        pb::Record& record =
+            records.emplace_back(make_record(std::move(write), cursor, entry.time_ms));
+        stamp_delisted_images(block, record);
+        record.set_term(find_term(block, record.first_position()));
+        cursor = get_end_cursor(record);
       }
-      records.push_back(make_record(std::move(*command.mutable_write()), cursor, entry.time_ms));
-      stamp_delisted_images(block, records.back());
-      records.back().set_term(find_term(block, records.back().first_position()));
     } else {
       auto& restored = *command.mutable_restored_records()->mutable_records();
       if (restored.empty()) break;
       std::move(restored.begin(), restored.end(), std::back_inserter(records));
+      cursor = get_end_cursor(records.back());
     }
-    const pb::Record& last = records.back();
-    cursor = {last.last_position(), last.time_ms(), last.uploaded_image_count()};
   }
   return records;
 }
@@ -173,6 +188,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   if (records.empty())
     return block.add_skipped_entry_offsets(entry.index - block.first_entry_index());
   // One response holds a block's records, and these lists can be much larger than their command.
+  block.set_command_bytes(block.command_bytes() + edit.scan_completion().ByteSizeLong());
   for (const pb::KeptProducts& list : edit.kept_products())
     block.set_command_bytes(block.command_bytes() + list.ByteSizeLong());
   if (edit.ByteSizeLong() > 0) {
@@ -184,7 +200,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_last_time_ms(records.back().time_ms());
   if (block.last_time_ms() > entry.time_ms) block.set_restored_time_ms(block.last_time_ms());
   uploaded_image_count_ = records.back().uploaded_image_count();
-  // Only a restore has several records in one entry, and those are the same in every history.
+  // Several records in one entry have a term, or are restored and the same in every history.
   if (records.size() == 1 && records[0].term() == 0) add_record_checksum(records[0], block);
   for (const pb::Record& record : records) {
     if (record.term() != find_term(block, record.first_position())) {

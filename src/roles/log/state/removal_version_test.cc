@@ -1,12 +1,10 @@
-// Removals with versions: their order against replacements, and a full version table.
+// Removals with versions at feature level 3: their order against replacements, and a full version
+// table. merchant_scans_test.cc has what level 4 changes.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "cluster/manifest/feature_level.h"
-#include "cluster/manifest/update.h"
-#include "roles/log/state/log_state_machine.h"
-#include "support/log_writes.h"
-#include "support/status_assertions.h"
+#include "support/versioned_log.h"
 
 namespace kestrel::log {
 namespace {
@@ -16,15 +14,6 @@ using testing::HasSubstr;
 
 constexpr std::size_t kMaxCount = 8;
 
-pb::Write make_replacement(ImageId first_image_id, std::size_t image_count) {
-  pb::Write write = make_upload_write(first_image_id, image_count);
-  pb::ImageUpload& upload = *write.mutable_upload_images();
-  upload.set_replaces_product(true);
-  std::ranges::fill(*upload.mutable_product_ids(), first_image_id);
-  upload.mutable_category_ids()->Add(upload.image_ids().begin(), upload.image_ids().end());
-  return write;
-}
-
 pb::Write make_rules_replacement() {
   pb::Write write = make_mode_write();
   write.mutable_change_visibility()->mutable_changes(0)->set_replace(true);
@@ -32,103 +21,23 @@ pb::Write make_rules_replacement() {
   return write;
 }
 
-pb::Write make_merchant_deletion() {
-  pb::Write write;
-  write.mutable_delete_merchants()->add_ids(kTestMerchantId);
-  return write;
-}
-
 pb::Write make_suspension(MerchantId merchant_id = kTestMerchantId) {
   return make_mode_write(merchant_id, pb::MERCHANT_MODE_SUSPENDED);
 }
 
-class RemovalVersionTest : public testing::Test {
+class RemovalVersionTest : public VersionedLogTest {
  protected:
-  explicit RemovalVersionTest(std::uint32_t feature_level = manifest::kRemovalVersionLevel) {
-    pb::Write first = make_first_manifest_write();
-    first.mutable_update_manifest()->mutable_manifest()->set_feature_level(feature_level);
-    apply_write(first, {});
-    apply_write(make_mode_write(), {});
-  }
-
-  // Readers get the records that the index derives from the stored commands.
-  void TearDown() override {
-    const auto derived = derive_records(*machine_.get_index().find_block_by_position(1), entries_);
-    ASSERT_EQ(derived.value().size(), records_.size());
-    for (std::size_t index = 0; index < records_.size(); ++index)
-      EXPECT_EQ((*derived)[index].DebugString(), records_[index].DebugString());
-  }
-
-  pb::AppendResponse apply_write(const pb::Write& write,
-                                 const std::vector<std::uint64_t>& versions) {
-    reload_snapshot();
-    pb::LogCommand command;
-    command.mutable_identity()->set_request_id(std::to_string(entries_.size()));
-    command.mutable_identity()->set_deadline_ms(time_ms_);
-    command.mutable_identity()->set_deadline_entry_index(entries_.size() + 1);
-    *command.mutable_write() = write;
-    command.mutable_write()->mutable_versions()->Add(versions.begin(), versions.end());
-    entries_.push_back({entries_.size() + 1, time_ms_, command.SerializeAsString()});
-    pb::AppendResponse response;
-    EXPECT_TRUE(response.ParseFromString(machine_.apply_entry(entries_.back())));
-    return response;
-  }
-
-  // Returns the write of the resulting record.
-  pb::Write save_write(const pb::Write& write, const std::vector<std::uint64_t>& versions) {
-    const std::size_t record_count = records_.size();
-    const pb::AppendResponse response = apply_write(write, versions);
-    EXPECT_EQ(records_.size(), record_count + 1) << response.DebugString();
-    return records_.back().write();
-  }
-
-  void reload_snapshot() {
-    std::vector<std::optional<std::string>> blocks;
-    ASSERT_OK(machine_.capture_snapshot()([&](std::string_view block) {
-      blocks.emplace_back(block);
-      return Status();
-    }));
-    blocks.emplace_back();
-    auto block = blocks.begin();
-    ASSERT_OK(machine_.restore_snapshot(entries_.size(), [&] { return *block++; }));
-  }
-
-  // The write is checked up to the last record.
-  pb::Write make_imported_version(pb::VersionKind kind, std::uint64_t id,
-                                  std::uint64_t version) const {
-    pb::Write write;
-    write.mutable_import_origin()->set_checked_position(records_.back().last_position());
-    pb::VersionList& list = *write.mutable_import_versions();
-    list.set_kind(kind);
-    list.add_ids(id);
-    list.add_versions(version);
-    list.add_ages_hours(0);
-    return write;
-  }
+  explicit RemovalVersionTest(std::uint32_t feature_level = manifest::kRemovalVersionLevel)
+      : VersionedLogTest(feature_level, kMaxCount) {}
 
   void fill_table() {
     for (ProductId id = 100; id < 100 + kMaxCount; ++id)
       save_write(make_listing_write(id, false), {1});
   }
 
-  void advance_hours(int hour_count) {
-    for (int step = 0; step < 2 * hour_count; ++step) {
-      time_ms_ += 1'800'000;
-      apply_write(make_delete_write(0), {});
-    }
-  }
-
   visibility::MerchantRule get_rule() const {
     return *machine_.compute_state().rules->find_rule(kTestMerchantId);
   }
-
-  std::vector<replica::CommittedEntry> entries_;
-  std::vector<pb::Record> records_;
-  TimeMs time_ms_ = 1'000'000;
-  LogStateMachine machine_{[this](std::span<pb::Record> added, LogPosition) {
-                             records_.insert(records_.end(), added.begin(), added.end());
-                           },
-                           kMaxKeyCount, RecordIndex::kMaxBlockEntryCount, kMaxCount};
 };
 
 TEST_F(RemovalVersionTest, OlderReplacementOmitsOnlyTheDeletedImage) {
@@ -212,14 +121,18 @@ TEST_F(RemovalVersionTest, UnrelatedImportedVersionSparesNoUploadIntoAReplacedPr
   EXPECT_EQ(save_write(add_owner(deletion, kTestMerchantId + 1), {10}).kept_products_size(), 0);
 }
 
-TEST_F(RemovalVersionTest, KnownIssueImportedVersionSparesALaterUploadWithoutAVersion) {
+TEST_F(RemovalVersionTest, Level3ImportedVersionSparesItsWholeProduct) {
   save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 7, 21), {});
   save_write(make_upload_write(7, 1), {});
   pb::Write deletion = make_merchant_deletion();
   deletion.mutable_product_owners()->add_owner_ids(kTestMerchantId);
   deletion.mutable_product_owners()->add_product_ids(7);
-  const int kept_list_count = save_write(deletion, {10}).kept_products_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept_list_count, 0), "kept_list_count");
+  EXPECT_THAT(save_write(deletion, {10}).kept_products().at(0).product_ids(), ElementsAre(7));
+  deletion = make_delete_write(7);
+  deletion.mutable_product_owners()->add_owner_ids(7);
+  deletion.mutable_product_owners()->add_product_ids(7);
+  deletion.mutable_product_owners()->add_positions(records_.back().last_position());
+  EXPECT_TRUE(apply_write(deletion, {10}).are_all_items_stale());
 }
 
 TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts) {
@@ -346,6 +259,27 @@ TEST_F(RemovalVersionTest, RemovalsOfOneBucketTakeOneEntryWithTheHighestVersion)
       ElementsAre(7));
 }
 
+TEST_F(RemovalVersionTest, Level3VersionSparesAnImageThatWasUploadedAgain) {
+  save_write(make_replacement(1, 1), {13});
+  save_write(make_upload_write(1, 1), {});
+  EXPECT_TRUE(apply_write(make_delete_write(1), {12}).are_all_items_stale());
+}
+
+// No key is in the manifest, so every owner is a revoked one.
+TEST_F(RemovalVersionTest, OnlyLevel3MatchesTheWriteOfARevokedKey) {
+  const std::string key_hash(16, 'k');
+  const pb::Write delisting = make_listing_write(1, false);
+  apply_write(delisting, {}, key_hash, /*key_owner=*/1);
+  const LogPosition position = apply_write(delisting, {}, key_hash, 2).last_position();
+  EXPECT_EQ(position, records_.back().last_position());
+  save_write(make_listing_write(1, true), {});
+  EXPECT_THAT(apply_write(delisting, {}, key_hash, 3).message(),
+              HasSubstr(fmt::format("log_position={};", position)));
+  raise_feature_level(manifest::kKeyRotationLevel);
+  EXPECT_GT(apply_write(delisting, {}, key_hash, 3).last_position(), position);
+  EXPECT_TRUE(machine_.get_summary().delisted_products.contains(1));
+}
+
 class RemovalVersionUpgradeTest : public RemovalVersionTest {
  protected:
   RemovalVersionUpgradeTest() : RemovalVersionTest(manifest::kVersionLevel) {}
@@ -354,12 +288,7 @@ class RemovalVersionUpgradeTest : public RemovalVersionTest {
 TEST_F(RemovalVersionUpgradeTest, DeletionThatMayPrecedeAnEarlierReplacementNeedsItsProducts) {
   save_write(make_replacement(1, 1), {13});
   save_write(make_listing_write(1, false), {20});
-  pb::Manifest next = *machine_.get_summary().state.manifest;
-  next.set_feature_level(manifest::kRemovalVersionLevel);
-  pb::Write upgrade;
-  *upgrade.mutable_update_manifest() =
-      manifest::make_update(*machine_.get_summary().state.manifest, next);
-  save_write(upgrade, {});
+  raise_feature_level(manifest::kRemovalVersionLevel);
   EXPECT_EQ(apply_write(make_delete_write(1), {12}).outcome(), pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN);
   save_write(make_delete_write(1), {13});
 }

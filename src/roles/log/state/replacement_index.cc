@@ -10,11 +10,11 @@ constexpr std::size_t kFullGenerationCount = 8;
 constexpr std::size_t kReplacementsPerBlock = 100'000;
 
 template <typename Entry>
-void insert_entries(std::vector<Entry> entries, PersistentSet<Entry>& set) {
+void edit_entries(std::vector<Entry> entries, PersistentSet<Entry>& set, bool is_insertion) {
   std::sort(entries.begin(), entries.end());
   std::vector<typename PersistentSet<Entry>::Edit> edits;
   for (const Entry& entry : entries) {
-    if (edits.empty() || edits.back().item < entry) edits.push_back({entry, /*is_insertion=*/true});
+    if (edits.empty() || edits.back().item < entry) edits.push_back({entry, is_insertion});
   }
   set.apply_edits(edits);
 }
@@ -22,13 +22,14 @@ void insert_entries(std::vector<Entry> entries, PersistentSet<Entry>& set) {
 }  // namespace
 
 void ReplacementIndex::add_replacement(const pb::ImageUpload& upload, std::uint64_t version,
-                                       TimeMs time_ms) {
-  add_images(upload, std::vector(upload.image_ids_size(), std::optional(version)), time_ms);
+                                       TimeMs time_ms, LogPosition position) {
+  add_images(upload, std::vector(upload.image_ids_size(), std::optional(version)), time_ms,
+             position);
 }
 
 void ReplacementIndex::add_images(const pb::ImageUpload& upload,
                                   std::span<const std::optional<std::uint64_t>> versions,
-                                  TimeMs time_ms) {
+                                  TimeMs time_ms, LogPosition position) {
   std::vector<ImageEntry> images;
   std::vector<MerchantEntry> merchants;
   std::uint64_t max_version = 0;
@@ -42,14 +43,37 @@ void ReplacementIndex::add_images(const pb::ImageUpload& upload,
   if (images.empty()) return;
   Generation& generation = select_generation(time_ms);
   generation.max_version = std::max(generation.max_version, max_version);
-  insert_entries(std::move(images), generation.images);
-  insert_entries(std::move(merchants), generation.merchants);
+  generation.max_position = position;
+  edit_entries(std::move(images), generation.images, /*is_insertion=*/true);
+  edit_entries(std::move(merchants), generation.merchants, /*is_insertion=*/true);
   evict_generations();
 }
 
-void ReplacementIndex::add_unindexed_version(std::uint64_t version, TimeMs time_ms) {
+void ReplacementIndex::remove_images(const pb::ImageUpload& upload) {
+  for (Generation& generation : generations_) {
+    if (generation.images.get_size() == 0) continue;
+    std::vector<ImageEntry> images;
+    for (const ImageId id : upload.image_ids()) {
+      if (generation.images.contains({id})) images.push_back({id});
+    }
+    if (!images.empty()) edit_entries(std::move(images), generation.images, /*is_insertion=*/false);
+  }
+}
+
+void ReplacementIndex::add_unindexed_version(std::uint64_t version, TimeMs time_ms,
+                                             LogPosition position) {
   Generation& generation = select_generation(time_ms);
   generation.max_unindexed_version = std::max(generation.max_unindexed_version, version);
+  generation.max_unindexed_position = std::max(generation.max_unindexed_position, position);
+}
+
+void ReplacementIndex::fill_positions(LogPosition position) {
+  for (Generation& generation : generations_) {
+    if (generation.max_version > 0 && generation.max_position == 0)
+      generation.max_position = position;
+    if (generation.max_unindexed_version > 0 && generation.max_unindexed_position == 0)
+      generation.max_unindexed_position = position;
+  }
 }
 
 void ReplacementIndex::expire_generations(TimeMs min_time_ms) {
@@ -75,7 +99,9 @@ void ReplacementIndex::evict_generations() {
     *generation = {.first_time_ms = generation->first_time_ms,
                    .last_time_ms = generation->last_time_ms,
                    .max_unindexed_version =
-                       std::max(generation->max_version, generation->max_unindexed_version)};
+                       std::max(generation->max_version, generation->max_unindexed_version),
+                   .max_unindexed_position =
+                       std::max(generation->max_position, generation->max_unindexed_position)};
   }
 }
 
@@ -86,19 +112,36 @@ std::optional<std::uint64_t> ReplacementIndex::find_image_version(ImageId image_
   return std::nullopt;
 }
 
+bool ReplacementIndex::has_newer_replacement(MerchantId merchant_id, std::uint64_t version) const {
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    const auto [begin, end] = generation.find_newer_entries(merchant_id, version);
+    return begin < end;
+  });
+}
+
+bool ReplacementIndex::may_be_unindexed(std::uint64_t version, LogPosition position) const {
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return version <= generation.max_unindexed_version &&
+           position <= generation.max_unindexed_position;
+  });
+}
+
+std::pair<std::size_t, std::size_t> ReplacementIndex::Generation::find_newer_entries(
+    MerchantId merchant_id, std::uint64_t version) const {
+  if (max_version <= version) return {};
+  return {merchants.count_items_below({merchant_id, version + 1}),
+          merchant_id == UINT64_MAX ? merchants.get_size()
+                                    : merchants.count_items_below({merchant_id + 1})};
+}
+
 std::optional<std::vector<ProductId>> ReplacementIndex::list_newer_products(
     MerchantId merchant_id, std::uint64_t version, std::size_t max_count) const {
   absl::btree_set<ProductId> product_ids;
   for (const Generation& generation : generations_) {
-    if (generation.max_version <= version) continue;
-    const auto& entries = generation.merchants;
-    const std::size_t end = merchant_id == UINT64_MAX
-                                ? entries.get_size()
-                                : entries.count_items_below({merchant_id + 1});
-    for (std::size_t index = entries.count_items_below({merchant_id, version + 1}); index < end;
-         index += kReplacementsPerBlock) {
+    const auto [begin, end] = generation.find_newer_entries(merchant_id, version);
+    for (std::size_t index = begin; index < end; index += kReplacementsPerBlock) {
       for (const MerchantEntry& entry :
-           entries.list_items(index, std::min(kReplacementsPerBlock, end - index))) {
+           generation.merchants.list_items(index, std::min(kReplacementsPerBlock, end - index))) {
         product_ids.insert(entry.product_id);
       }
       if (product_ids.size() > max_count) return std::nullopt;
@@ -126,6 +169,8 @@ Status ReplacementIndex::write_blocks(
       block.set_last_time_ms(generation.last_time_ms);
       block.set_max_version(generation.max_version);
       block.set_max_unindexed_version(generation.max_unindexed_version);
+      block.set_max_position(generation.max_position);
+      block.set_max_unindexed_position(generation.max_unindexed_position);
       for (const ImageEntry& entry : generation.images.list_items(index, kReplacementsPerBlock)) {
         for (const std::uint64_t value : {entry.image_id, entry.version})
           block.add_image_values(value);
@@ -144,7 +189,8 @@ Status ReplacementIndex::write_blocks(
 void ReplacementIndex::restore_block(const pb::ReplacementBlock& block) {
   if (block.starts_generation() || generations_.empty()) {
     generations_.push_back({block.first_time_ms(), block.last_time_ms(), block.max_version(),
-                            block.max_unindexed_version()});
+                            block.max_unindexed_version(), block.max_position(),
+                            block.max_unindexed_position()});
   }
   std::vector<ImageEntry> images;
   for (int index = 0; index + 2 <= block.image_values_size(); index += 2)
@@ -153,8 +199,8 @@ void ReplacementIndex::restore_block(const pb::ReplacementBlock& block) {
   const auto& values = block.merchant_values();
   for (int index = 0; index + 3 <= values.size(); index += 3)
     merchants.push_back({values[index], values[index + 1], values[index + 2]});
-  insert_entries(std::move(images), generations_.back().images);
-  insert_entries(std::move(merchants), generations_.back().merchants);
+  edit_entries(std::move(images), generations_.back().images, /*is_insertion=*/true);
+  edit_entries(std::move(merchants), generations_.back().merchants, /*is_insertion=*/true);
 }
 
 }  // namespace kestrel::log

@@ -13,7 +13,8 @@ namespace kestrel::log {
 
 // Holds one entry per image and one per replacement, in generations that expire whole. Beyond its
 // limit, the oldest generations keep only their highest version, as an unindexed one. Times are
-// those of the VersionTable's clock. Deterministic. Copies share their entries. Not thread-safe.
+// those of the VersionTable's clock. A `position` bounds those of the saved images, or is 0 below
+// kMerchantScanLevel. Deterministic. Copies share their entries. Not thread-safe.
 class ReplacementIndex {
  public:
   static constexpr std::size_t kMaxEntryCount = 16'000'000;
@@ -21,19 +22,28 @@ class ReplacementIndex {
   explicit ReplacementIndex(std::size_t max_entry_count = kMaxEntryCount)
       : max_entry_count_(max_entry_count) {}
 
-  void add_replacement(const pb::ImageUpload& upload, std::uint64_t version, TimeMs time_ms);
-  // Likewise, for the images of `upload` that have one of `versions`, which is parallel to them.
+  void add_replacement(const pb::ImageUpload& upload, std::uint64_t version, TimeMs time_ms,
+                       LogPosition position = 0);
+  // Adds the images of `upload` that have one of `versions`, which is parallel to them.
   void add_images(const pb::ImageUpload& upload,
-                  std::span<const std::optional<std::uint64_t>> versions, TimeMs time_ms);
+                  std::span<const std::optional<std::uint64_t>> versions, TimeMs time_ms,
+                  LogPosition position);
+  // For an upload without a version, whose images replace those that a version has saved.
+  void remove_images(const pb::ImageUpload& upload);
   // Records the version of a product whose images and merchant are unknown.
-  void add_unindexed_version(std::uint64_t version, TimeMs time_ms);
+  void add_unindexed_version(std::uint64_t version, TimeMs time_ms, LogPosition position = 0);
+  // Gives `position` to what was added without one.
+  void fill_positions(LogPosition position);
   // Drops the generations whose last change precedes `min_time_ms`.
   void expire_generations(TimeMs min_time_ms);
 
   // Returns the version of the latest indexed replacement that saved the image.
   std::optional<std::uint64_t> find_image_version(ImageId image_id) const;
-  // Returns the distinct products of the merchant's indexed replacements with a version above
-  // `version`, or nothing if there are more than `max_count`.
+  bool has_newer_replacement(MerchantId merchant_id, std::uint64_t version) const;
+  // Whether `version` can be an unindexed one that has saved the image at `position`.
+  bool may_be_unindexed(std::uint64_t version, LogPosition position) const;
+  // Only for feature level 3. Returns the distinct products of the merchant's indexed replacements
+  // with a version above `version`, or nothing if there are more than `max_count`.
   std::optional<std::vector<ProductId>> list_newer_products(MerchantId merchant_id,
                                                             std::uint64_t version,
                                                             std::size_t max_count) const;
@@ -65,10 +75,15 @@ class ReplacementIndex {
     TimeMs last_time_ms = 0;
     std::uint64_t max_version = 0;  // Of the entries.
     std::uint64_t max_unindexed_version = 0;
+    LogPosition max_position = 0;  // Of the entries.
+    LogPosition max_unindexed_position = 0;
     PersistentSet<ImageEntry> images = {};
     PersistentSet<MerchantEntry> merchants = {};
 
     std::size_t get_entry_count() const { return images.get_size() + merchants.get_size(); }
+    // Returns the indexes [begin, end) of the merchant's entries with a version above `version`.
+    std::pair<std::size_t, std::size_t> find_newer_entries(MerchantId merchant_id,
+                                                           std::uint64_t version) const;
   };
 
   // Returns the generation that takes a change at `time_ms`.

@@ -1,6 +1,5 @@
 #include "roles/log/state/version_table.h"
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -51,6 +50,11 @@ void VersionTable::enable_replacement_index() {
   if (max_version > 0) replacements_->add_unindexed_version(max_version, elapsed_ms_);
 }
 
+void VersionTable::enable_positions(LogPosition position) {
+  if (!std::exchange(has_positions_, true) && replacements_)
+    replacements_->fill_positions(position);
+}
+
 std::vector<VersionTable::Entry> VersionTable::make_entries(const pb::Write& write) const {
   if (write.has_import_versions()) return make_imported_entries(write.import_versions());
   const std::uint16_t kind = record::get_version_kind(write);
@@ -83,15 +87,12 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
   absl::flat_hash_map<std::uint64_t, std::optional<std::uint64_t>> versions_by_id;
   std::size_t new_count = 0;
   std::vector<Entry> current_entries;
-  OwnedVersions owned_versions =
-      write.has_delete_images() ? find_owned_versions(write) : OwnedVersions();
+  auto unindexed_versions = find_unindexed_versions(write);
   const auto precedes_replacement = [&](const Entry& entry) {
     if (!replacements_ || !write.has_delete_images()) return false;
     if (const auto version = replacements_->find_image_version(entry.id))
       return *version > entry.version;
-    return std::ranges::any_of(owned_versions[ImageId{entry.id}], [&](const Entry& product) {
-      return product.version > entry.version;
-    });
+    return unindexed_versions[ImageId{entry.id}] > entry.version;
   };
   for (std::uint32_t index = 0; const Entry& entry : entries) {
     const std::uint64_t version = entry.version;
@@ -154,67 +155,60 @@ bool VersionTable::may_precede_unindexed_product(const pb::Write& write) const {
   });
 }
 
-VersionTable::OwnedVersions VersionTable::find_owned_versions(const pb::Write& write) const {
-  OwnedVersions versions;
-  if (!replacements_) return versions;
-  // The write of a higher version replaced its product's images, and the index has all it saved.
-  const std::uint64_t max_version = replacements_->get_max_unindexed_version();
+bool VersionTable::may_have_newer_images(MerchantId merchant_id, std::uint64_t version) const {
+  return replacements_ && (version < replacements_->get_max_unindexed_version() ||
+                           replacements_->has_newer_replacement(merchant_id, version));
+}
+
+std::optional<std::uint64_t> VersionTable::find_product_version(ProductId product_id) const {
+  return find_version({.id = product_id, .kind = pb::VERSION_KIND_IMAGES});
+}
+
+// Each version of a product deletes the images of the earlier ones, so only the stored one counts.
+std::uint64_t VersionTable::find_saved_version(const ImageLocation& image) const {
+  const std::optional<std::uint64_t> version = find_product_version(image.product_id);
+  if (!version || !replacements_) return 0;
+  const bool is_saved = replacements_->may_be_unindexed(*version, image.position) ||
+                        replacements_->find_image_version(image.image_id) == version;
+  return is_saved ? *version : 0;
+}
+
+absl::flat_hash_map<ImageId, std::uint64_t> VersionTable::find_unindexed_versions(
+    const pb::Write& write) const {
+  absl::flat_hash_map<ImageId, std::uint64_t> versions;
+  if (!replacements_ || !write.has_delete_images()) return versions;
   const pb::ProductOwners& owners = write.product_owners();
   for (int index = 0; index < std::min(owners.owner_ids_size(), owners.product_ids_size());
        ++index) {
-    const auto entry = find_entry({owners.product_ids(index), 0, pb::VERSION_KIND_IMAGES});
-    if (entry && entry->version <= max_version) versions[owners.owner_ids(index)].push_back(*entry);
+    const std::uint64_t version = find_product_version(owners.product_ids(index)).value_or(0);
+    // Every position is at least 0, so without one the version spares its whole product.
+    const bool has_position = has_positions_ && index < owners.positions_size();
+    if (!replacements_->may_be_unindexed(version, has_position ? owners.positions(index) : 0))
+      continue;
+    std::uint64_t& max_version = versions[owners.owner_ids(index)];
+    max_version = std::max(max_version, version);
   }
   return versions;
 }
 
-Result<record::KeptProductLists> VersionTable::find_kept_products(const pb::Write& write) const {
-  record::KeptProductLists lists;
-  if (!replacements_ || !write.has_delete_merchants()) return lists;
-  // Of a repeated ID, the last item has the highest version.
-  absl::btree_map<MerchantId, std::uint64_t> versions;
-  for (const Entry& entry : make_entries(write)) versions[MerchantId{entry.id}] = entry.version;
-  OwnedVersions owned_versions = find_owned_versions(write);
-  std::size_t remaining_count = record::kMaxProductOwnerCount;
-  for (const auto& [merchant_id, version] : versions) {
-    const auto ids = replacements_->list_newer_products(merchant_id, version, remaining_count);
-    if (!ids) {
-      return make_error(StatusCode::kResourceExhausted,
-                        "version={} of merchant_id={} precedes those of more than the {} products "
-                        "that one write can keep",
-                        version, merchant_id, record::kMaxProductOwnerCount);
-    }
-    remaining_count -= ids->size();
-    absl::btree_set<ProductId> product_ids(ids->begin(), ids->end());
-    for (const Entry& product : owned_versions[merchant_id]) {
-      if (product.version > version) product_ids.insert(ProductId{product.id});
-    }
-    if (product_ids.empty()) continue;
-    pb::KeptProducts& list = *lists.Add();
-    list.set_merchant_id(merchant_id);
-    list.mutable_product_ids()->Add(product_ids.begin(), product_ids.end());
-  }
-  return lists;
-}
-
 // They may follow the gateway's lookup for a deletion, as a replacement may.
-void VersionTable::index_imported_images(const pb::ImageUpload& upload) {
+void VersionTable::index_imported_images(const pb::ImageUpload& upload, LogPosition position) {
   if (!replacements_) return;
   std::vector<std::optional<std::uint64_t>> versions;
-  for (const ProductId product_id : upload.product_ids()) {
-    const auto entry = find_entry({product_id, 0, pb::VERSION_KIND_IMAGES});
-    versions.push_back(entry ? std::optional(std::uint64_t{entry->version}) : std::nullopt);
-  }
-  replacements_->add_images(upload, versions, elapsed_ms_);
+  for (const ProductId product_id : upload.product_ids())
+    versions.push_back(find_product_version(product_id));
+  replacements_->add_images(upload, versions, elapsed_ms_, position);
 }
 
-void VersionTable::index_replacements(const pb::Write& write, const std::vector<Entry>& entries) {
+void VersionTable::index_replacements(const pb::Write& write, const std::vector<Entry>& entries,
+                                      LogPosition position) {
   if (!replacements_ || entries.empty()) return;
   if (write.has_upload_images()) {
-    replacements_->add_replacement(write.upload_images(), entries[0].version, elapsed_ms_);
+    replacements_->add_replacement(write.upload_images(), entries[0].version, elapsed_ms_,
+                                   position);
   } else if (write.has_import_versions() && entries[0].kind == pb::VERSION_KIND_IMAGES) {
     for (const Entry& entry : entries)
-      replacements_->add_unindexed_version(entry.version, elapsed_ms_);
+      replacements_->add_unindexed_version(entry.version, elapsed_ms_, position);
   }
 }
 
@@ -286,11 +280,13 @@ Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count
       size_, max_count);
 }
 
-void VersionTable::add_versions(const pb::Write& write) {
-  if (write.has_import_origin()) index_imported_images(write.upload_images());
+void VersionTable::add_versions(const pb::Write& write, LogPosition max_saved_position) {
+  if (has_positions_ && replacements_ && write.has_upload_images() && write.versions().empty())
+    replacements_->remove_images(write.upload_images());
+  if (write.has_import_origin()) index_imported_images(write.upload_images(), max_saved_position);
   if (write.versions().empty() && !write.has_import_versions()) return;
   std::vector<Entry> entries = make_entries(write);
-  index_replacements(write, entries);
+  index_replacements(write, entries, max_saved_position);
   if (allows_overflow_ && size_ + entries.size() > max_count_ && record::is_removal(write))
     entries = replace_excess_entries(std::move(entries));
   std::vector<EntrySet::Edit> edits;

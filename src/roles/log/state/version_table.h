@@ -16,6 +16,14 @@ namespace kestrel::log {
 // At most about 920 MB of heap. 5M versioned writes a day keep 35.4M.
 inline constexpr std::size_t kMaxVersionCount = 44'000'000;
 
+// One copy of an image.
+struct ImageLocation {
+  ImageId image_id;
+  ProductId product_id;
+  MerchantId merchant_id;
+  LogPosition position;
+};
+
 // Keeps a version for 169 to 170 hours after its write, at about 19 bytes. Deterministic: expired
 // versions are freed gradually, but no result depends on that. A snapshot shares its memory. Not
 // thread-safe.
@@ -35,6 +43,9 @@ class VersionTable {
   // Call it after advance_time, to order deletions of images and merchants against replacements.
   // The first call reads the whole table.
   void enable_replacement_index();
+  // Call it after that, with the log's position. A version then spares no later upload without one:
+  // an unindexed version spares only the images that precede it, or the first call.
+  void enable_positions(LogPosition position);
   // Returns the ascending indexes of the items whose version is not above the stored one, or above
   // that of an earlier item, and of the images that a higher version has saved. Returns
   // kInvalidArgument if the versions do not match the items, and kResourceExhausted if the others
@@ -46,15 +57,23 @@ class VersionTable {
   // Whether `write` deletes an image or merchant with a version below that of a product whose
   // images are not indexed. Only pb::Write.product_owners can then order the two.
   bool may_precede_unindexed_product(const pb::Write& write) const;
-  // Returns pb::Write.kept_products for a write without stale items, or kResourceExhausted.
-  Result<record::KeptProductLists> find_kept_products(const pb::Write& write) const;
+  // Whether a version above `version` may have saved an image of the merchant.
+  bool may_have_newer_images(MerchantId merchant_id, std::uint64_t version) const;
+  // Returns the version that has saved an undeleted image, or 0. Requires enable_positions.
+  std::uint64_t find_saved_version(const ImageLocation& image) const;
+  std::optional<std::uint64_t> find_product_version(ProductId product_id) const;
+  // Null before enable_replacement_index.
+  const ReplacementIndex* get_replacements() const {
+    return replacements_ ? &*replacements_ : nullptr;
+  }
   // Whether a stored version is above that of an item of `write`, or supersedes a part of it. For
   // a replacement an equal one counts too, because another product may have taken an image since.
   bool has_higher_version(const pb::Write& write) const;
   // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
   Status check_import(const pb::VersionList& list) const;
-  // Stores the versions of a record's write. Only those that may overflow obey the limit.
-  void add_versions(const pb::Write& write);
+  // Stores the versions of a record's write. Only those that may overflow obey the limit. No image
+  // that they have saved follows `max_saved_position`, which is 0 before enable_positions.
+  void add_versions(const pb::Write& write, LogPosition max_saved_position = 0);
 
   std::size_t get_size() const { return size_; }
   class View;
@@ -98,11 +117,11 @@ class VersionTable {
   // Replaces the entries that do not fit with those of their buckets.
   std::vector<Entry> replace_excess_entries(std::vector<Entry> entries) const;
   Status check_overflow(const pb::Write& write, std::vector<Entry> entries) const;
-  // Returns the stored versions of write.product_owners that may be unindexed, by owner.
-  using OwnedVersions = absl::flat_hash_map<std::uint64_t, std::vector<Entry>>;
-  OwnedVersions find_owned_versions(const pb::Write& write) const;
-  void index_imported_images(const pb::ImageUpload& upload);
-  void index_replacements(const pb::Write& write, const std::vector<Entry>& entries);
+  // Returns the unindexed version that may have saved each image of write.product_owners.
+  absl::flat_hash_map<ImageId, std::uint64_t> find_unindexed_versions(const pb::Write& write) const;
+  void index_imported_images(const pb::ImageUpload& upload, LogPosition position);
+  void index_replacements(const pb::Write& write, const std::vector<Entry>& entries,
+                          LogPosition position);
   // Returns the stored version that the version of `entry` must exceed.
   std::optional<std::uint64_t> find_version(const Entry& entry) const;
   Status check_capacity(std::size_t new_count, std::size_t max_count) const;
@@ -116,6 +135,7 @@ class VersionTable {
 
   std::size_t max_count_;
   bool allows_overflow_ = false;
+  bool has_positions_ = false;
   EntrySet entries_;
   std::optional<ReplacementIndex> replacements_;
   std::size_t sweep_index_ = 0;
