@@ -51,7 +51,7 @@ def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> Non
     }
     if len(actual) < len(get_image_records(exchange)):
         report.add_violation(Violation.BOTH_TIERS_OR_NEITHER, exchange, "an image is listed twice")
-    if actual not in expected:
+    if not any(_matches_state(actual, *pair) for pair in zip(expected, states, strict=True)):
         is_resurrected = any(all(key not in listing for listing in expected) for key in actual)
         kind = Violation.REMOVED_ITEM_SHOWN if is_resurrected else Violation.LOST_WRITE
         unexpected = actual.items() - expected[-1].items()
@@ -66,8 +66,18 @@ def check_query_image_not_found(exchange: Exchange, log: WriteLog, report: Repor
     if timeline := log.find_timeline(get_owner_id(image_id), exchange):
         min_position = request.get("min_log_position", 0)
         states = log.get_allowed_states(timeline, exchange, FRESHNESS_BOUND_S, min_position)
-        if all(state.is_visible(image_id, request["buyer"]) for state in states):
+        if all(
+            state.is_visible(image_id, request["buyer"])
+            and not state.may_lack(state.images[image_id])
+            for state in states
+        ):
             report.add_violation(Violation.LOST_WRITE, exchange, f"404 for image {image_id}")
+
+
+def _matches_state(actual: Listing, expected: Listing, state: MerchantState) -> bool:
+    return actual.items() <= expected.items() and all(
+        state.may_lack(state.images[image_id]) for image_id in expected.keys() - actual.keys()
+    )
 
 
 def _get_listing(state: MerchantState, collection: str, item_id: int) -> Listing:

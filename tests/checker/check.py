@@ -10,10 +10,11 @@ from tests.checker.history import COMMAND, NO_RESPONSE, Exchange
 from tests.checker.import_checks import ImportCheck
 from tests.checker.key_checks import check_keys, is_key_exchange
 from tests.checker.mode_checks import check_refused_upload, check_upload_modes
+from tests.checker.model import DELETE_MERCHANTS_PATH
 from tests.checker.report import SEARCH_TIMEOUT_S, Bounds, Report, Violation
 from tests.checker.search_checks import SearchCheck
 from tests.checker.upload_times import UploadTimes
-from tests.checker.version_checks import check_versions
+from tests.checker.version_checks import check_refused_deletion, check_versions
 from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
 from tests.harness.images import get_hit_ids
 
@@ -95,6 +96,8 @@ class HistoryCheck:
             check_query_image_not_found(exchange, self.log, self.report)
         elif exchange.status == 409 and exchange.path.endswith("/images"):
             check_refused_upload(exchange, self.log, self.report)
+        elif exchange.status == 409 and exchange.path == DELETE_MERCHANTS_PATH:
+            check_refused_deletion(exchange, self.history, self.report)
         elif exchange.status != 200:
             message = f"HTTP {exchange.status}: {exchange.response_text}"
             self.report.add_violation(Violation.WRONG_ANSWER, exchange, message)

@@ -16,6 +16,18 @@ def count_model_images(log: WriteLog, coverage: Coverage) -> Counter[str]:
     return Counter(cold=cold_count, hot=sum(len(state.images) for state in states) - cold_count)
 
 
+def count_deletable_images(log: WriteLog, coverage: Coverage) -> Counter[str]:
+    """Count the model's images that a late deletion in progress may have deleted."""
+    states = (timeline.get_state(coverage.as_of_position) for timeline in log.timelines.values())
+    return Counter(
+        coverage.get_tier(image.position)
+        for state in states
+        if state.deleting_version is not None
+        for image in state.images.values()
+        if state.may_lack(image)
+    )
+
+
 def check_counts(
     exchanges: list[Exchange], log: WriteLog, report: Report, is_only_writer: bool
 ) -> None:
@@ -31,14 +43,17 @@ def check_counts(
         if not all(log.find_timeline(merchant_id, exchange) for merchant_id in log.timelines):
             continue
         expected = count_model_images(log, coverage)
+        deletable = count_deletable_images(log, coverage)
         report.counts["checked_counts"] += 1
         incomplete_tiers = {row["tier"] for row in coverage.ranges if row["status"] != "covered"}
         for tier in ("hot", "cold"):
-            has_too_few = answer[tier] < expected[tier] and tier not in incomplete_tiers
+            has_too_few = (
+                answer[tier] < expected[tier] - deletable[tier] and tier not in incomplete_tiers
+            )
             if has_too_few or (is_only_writer and answer[tier] > expected[tier]):
                 message = f"{tier}={answer[tier]}, expected {expected[tier]}; {coverage}"
                 report.add_violation(Violation.BOTH_TIERS_OR_NEITHER, exchange, message)
-        if coverage.is_full:
+        if coverage.is_full and not deletable:
             remainder = answer["hot"] + answer["cold"] - expected.total()
             remainders.append((coverage.as_of_position, remainder, exchange))
     remainders.sort(key=lambda row: row[:2])

@@ -14,7 +14,10 @@ from tests.harness.transport import Json
 
 # A merchant's ID is a multiple of this. The IDs of its products and images follow it.
 IDS_PER_MERCHANT = 256
+DELETE_IMAGES_PATH = "/v1/images/delete"
 DELETE_PRODUCTS_PATH = "/v1/products/delete"
+DELETE_MERCHANTS_PATH = "/v1/merchants/delete"
+NO_VERSION = -1
 
 
 def get_owner_id(item_id: int) -> int:
@@ -28,6 +31,7 @@ class Image:
     vector: list[float]
     position: int
     category_id: int
+    version: int = NO_VERSION  # Of the replacement that saved it.
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,11 @@ class MerchantState:
     images: Mapping[int, Image] = field(default_factory=dict)
     delisted_products: frozenset[int] = frozenset()
     rules: Rules = field(default_factory=Rules)
+    # The highest version of the late deletions in progress, which delete images one by one.
+    deleting_version: int | None = None
+
+    def may_lack(self, image: Image) -> bool:
+        return self.deleting_version is not None and image.version <= self.deleting_version
 
     @cached_property
     def sorted_positions(self) -> list[int]:
@@ -85,19 +94,26 @@ class MerchantState:
     def is_visible(self, image_id: int, buyer: Json) -> bool:
         return self.is_listed(image_id) and self.rules.allows_buyer(buyer)
 
-    def apply_item(self, path: str, item: Any, position: int) -> "MerchantState":
+    def apply_item(
+        self, path: str, item: Any, position: int, version: int = NO_VERSION
+    ) -> "MerchantState":
         images = dict(self.images)
         match path.split("/")[2:]:
             case ["images"]:
                 images[item["image_id"]] = Image(
-                    item["product_id"], item["vector"], position, item.get("category_id", 0)
+                    item["product_id"],
+                    item["vector"],
+                    position,
+                    item.get("category_id", 0),
+                    version,
                 )
             case ["images", "delete"]:
                 images.pop(item, None)
             case ["products", "delete"]:
                 images = {key: image for key, image in images.items() if image.product_id != item}
             case ["merchants", "delete"]:
-                images = {}
+                max_version = math.inf if version == NO_VERSION else version
+                images = {key: row for key, row in images.items() if row.version > max_version}
             case ["products", "delist"]:
                 return replace(self, delisted_products=self.delisted_products | {item})
             case ["products", "relist"]:
@@ -123,6 +139,7 @@ class Write:
     has_indeterminate_attempt: bool = False
     # For an upload: the product whose other images it deletes in the same step.
     replaced_product_id: int | None = None
+    versions: list[int] = field(default_factory=list)  # One for each ID, or one for a PUT.
 
     @property
     def first_position(self) -> int:
@@ -143,8 +160,9 @@ class Write:
         if self.replaced_product_id is not None:
             state = state.apply_item(DELETE_PRODUCTS_PATH, self.replaced_product_id, 0)
         states = []
+        version = self.versions[0] if self.versions else NO_VERSION
         for position, item in enumerate(self.items, self.first_position):
-            state = state.apply_item(self.path, item, position)
+            state = state.apply_item(self.path, item, position, version)
             states.append((position, state))
         return states if self.replaced_product_id is None else states[-1:]
 
@@ -165,8 +183,20 @@ class MerchantTimeline:
         self.invocation_times = [-math.inf]
         # The invocation time of a write whose outcome was never learned.
         self.indeterminate_from = math.inf
+        self._deletion_versions: dict[tuple[str, int], int] = {}  # By path and ID.
 
     def append_write(self, write: Write) -> None:
+        """Removes the images of `write` that a deletion with at least its version has preceded."""
+        if write.path in (DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH):
+            for item_id, version in zip(write.items, write.versions, strict=False):
+                self._deletion_versions[write.path, item_id] = version
+        elif write.replaced_product_id is not None and write.versions:
+            write.items = [
+                row for row in write.items if not self._is_deleted(row, write.versions[0])
+            ]
+            if not write.items:
+                write.path, write.items = DELETE_PRODUCTS_PATH, [write.replaced_product_id]
+                write.replaced_product_id = None
         self.writes.append(write)
         for position, state in write.list_states(self.states[-1]):
             self._append_state(position, state, write.invoked_at)
@@ -175,6 +205,28 @@ class MerchantTimeline:
         """From `commit` on, the state is the same as if the import had preceded every write."""
         state = apply_writes(imported_state, self.writes)
         self._append_state(commit.last_position, state, commit.invoked_at)
+
+    def is_late(self, deletion: Write) -> bool:
+        """Whether a higher version has saved images before the versioned deletion ends."""
+        return any(
+            write.replaced_product_id is not None
+            and write.versions > deletion.versions
+            and write.last_position <= deletion.last_position
+            for write in self.writes
+        )
+
+    def add_late_deletion(self, deletion: Write, first_position: int) -> None:
+        """It may delete images from `first_position` on. Call it after the last append."""
+        for position in (first_position, deletion.last_position):
+            if position not in self.positions:
+                index = bisect.bisect(self.positions, position)
+                self.positions.insert(index, position)
+                self.states.insert(index, self.states[index - 1])
+                self.invocation_times.insert(index, -math.inf)
+        for index, state in enumerate(self.states):
+            if first_position <= self.positions[index] < deletion.last_position:
+                version = max(deletion.versions[0], state.deleting_version or 0)
+                self.states[index] = replace(state, deleting_version=version)
 
     def get_state(self, position: int) -> MerchantState:
         return self.states[bisect.bisect_right(self.positions, position) - 1]
@@ -185,6 +237,13 @@ class MerchantTimeline:
             if self.invocation_times[index] > received_at:
                 return  # Every later state includes this write.
             yield self.states[index]
+
+    def _is_deleted(self, image: Json, version: int) -> bool:
+        keys = (
+            (DELETE_IMAGES_PATH, image["image_id"]),
+            (DELETE_MERCHANTS_PATH, image["merchant_id"]),
+        )
+        return any(self._deletion_versions.get(key, NO_VERSION) >= version for key in keys)
 
     def _append_state(self, position: int, state: MerchantState, invoked_at: float) -> None:
         self.positions.append(position)

@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH
 from tests.checker.upload_times import format_time
 from tests.harness.images import make_image, make_vector
 from tests.harness.transport import Json
@@ -87,6 +88,25 @@ class RequestGenerator:
             versions = [self._draw_version(merchant) for _ in product_ids]
             return request._replace(body=request.body | {"versions": versions})
         return request
+
+    def make_deletion_events(self, merchant: Merchant) -> list[Request]:
+        """Return a replacement and a deletion, which mostly has the lower version."""
+        version = self._draw_version(merchant)
+        replacement = self.make_replacement(merchant)
+        assert replacement.body is not None
+        replacement.body["version"] = version + self.random.randint(0, 4)
+        if self.random.random() < 0.4:
+            path, body = (
+                DELETE_MERCHANTS_PATH,
+                {"merchant_ids": [merchant.id], "versions": [version]},
+            )
+        else:
+            image_ids = self._sample_ids(merchant, IMAGES_PER_MERCHANT, 8)
+            path, body = (
+                DELETE_IMAGES_PATH,
+                {"image_ids": image_ids, "versions": [version] * len(image_ids)},
+            )
+        return [replacement, Request("POST", path, body)]
 
     def _draw_version(self, merchant: Merchant) -> int:
         """Versions grow slowly, so that many are stale."""

@@ -150,6 +150,7 @@ class SearchCheck:
             image_id: image
             for image_id, image in state.images.items()
             if state.is_visible(image_id, self.buyer)
+            and not state.may_lack(image)
             and self.coverage.get_status(image.position) == "covered"
             and self._is_category_requested(image)
             and self._is_time_requested(self.upload_times.find_time(image.position))

@@ -48,6 +48,28 @@ def test_key_changes_take_effect_within_four_seconds(time, status, expected):
     assert find_violations(KEY_CREATION, KEY_REVOCATION, request) == expected
 
 
+@pytest.mark.parametrize(
+    ("key_name", "time", "status", "expected"),
+    [
+        ("shop", 9, 401, {Violation.LOST_WRITE}),
+        ("shop", 15, 401, set()),
+        ("shop", 15, 200, {Violation.REVOKED_KEY_ACCEPTED}),
+        ("shop+1", 15, 401, {Violation.LOST_WRITE}),
+        ("shop+1", 15, 200, set()),
+        ("shop+1", 25, 200, {Violation.REVOKED_KEY_ACCEPTED}),
+    ],
+)
+def test_retirement_ends_only_the_old_secret(key_name, time, status, expected):
+    changes = [
+        KEY_CREATION,
+        make_exchange(3, f"{KEYS_PATH}/shop/rotate", {}, {}, 201),
+        make_exchange(10, f"{KEYS_PATH}/shop/retire", {}, {}),
+        replace(KEY_REVOCATION, sent_at=20, received_at=20.01),
+    ]
+    request = make_exchange(time, "/v1/status", None, {}, status, key_name=key_name)
+    assert find_violations(*changes, request) == expected
+
+
 def make_backup(time, position):
     return make_command(time, "backup", {}, {"position": position})
 

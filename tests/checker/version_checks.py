@@ -1,6 +1,7 @@
 """Checks that exactly the items whose version is not above the stored one were called stale."""
 
-from tests.checker.history import Exchange
+from tests.checker.history import COMMAND, Exchange
+from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH, NO_VERSION, Write
 from tests.checker.report import Report, Violation
 from tests.checker.write_log import WriteLog, parse_write
 
@@ -12,8 +13,36 @@ def list_versioned_items(exchange: Exchange) -> list[tuple[str, int, int]]:
     kind = {"delete": "images", "delist": "listing", "relist": "listing"}.get(action, action)
     if "version" in body:
         return [(kind, int(item_id), int(body["version"]))]
-    items = zip(body.get("product_ids", ()), body.get("versions", ()), strict=False)
-    return [(kind, int(product_id), int(version)) for product_id, version in items]
+    if "versions" not in body:
+        return []
+    if exchange.path in (DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH):
+        kind = exchange.path
+    items = zip(parse_write(exchange).items, body["versions"], strict=True)
+    return [(kind, int(item_id), int(version)) for item_id, version in items]
+
+
+def find_saved_version(writes: list[Write], image_id: int, position: int) -> int:
+    """Return the version of the image's last upload through `position`, even if it is deleted."""
+    for write in reversed(writes):
+        is_upload = write.path == "/v1/images" and write.last_position <= position
+        if is_upload and any(image["image_id"] == image_id for image in write.items):
+            return write.versions[0] if write.versions else NO_VERSION
+    return NO_VERSION
+
+
+def check_refused_deletion(exchange: Exchange, history: list[Exchange], report: Report) -> None:
+    """A late deletion of a merchant gets 409 only during a bulk import."""
+    report.counts["deletions_during_import"] += 1
+    if "versions" not in exchange.parse_request() or not any(
+        row.method == COMMAND
+        and row.path.endswith("import")
+        and row.sent_at < exchange.received_at
+        and exchange.sent_at < row.received_at
+        for row in history
+    ):
+        report.add_violation(
+            Violation.WRONG_ANSWER, exchange, f"HTTP 409: {exchange.response_text}"
+        )
 
 
 def check_versions(history: list[Exchange], log: WriteLog, report: Report) -> None:
@@ -38,18 +67,23 @@ def check_versions(history: list[Exchange], log: WriteLog, report: Report) -> No
 
     stored_versions: dict[tuple[str, int], int] = {}
     for exchange in sorted(replies.values(), key=get_log_order):
+        timeline = log.find_timeline(parse_write(exchange).merchant_id, exchange)
+        position = get_log_order(exchange)[0]
+        if timeline is None or position > log.max_position:
+            continue
         expected_ids = []
         for kind, item_id, version in list_versioned_items(exchange):
-            if version <= stored_versions.get((kind, item_id), -1):
+            is_spared = kind == DELETE_IMAGES_PATH and version < find_saved_version(
+                timeline.writes, item_id, position
+            )
+            if is_spared or version <= stored_versions.get((kind, item_id), NO_VERSION):
                 expected_ids.append(str(item_id))
             else:
                 stored_versions[kind, item_id] = version
-        if not log.find_timeline(parse_write(exchange).merchant_id, exchange):
-            continue
         report.counts["versioned_writes"] += 1
         report.counts["stale_items"] += len(expected_ids)
         if (stale_ids := exchange.parse_response().get("stale_ids")) != expected_ids:
             report.add_violation(Violation.LOST_WRITE, exchange, f"{stale_ids=} {expected_ids=}")
         invoked_at = first_attempts[exchange.idempotency_key].sent_at
-        if get_log_order(exchange)[0] < (min_position := log.get_acknowledged_position(invoked_at)):
+        if position < (min_position := log.get_acknowledged_position(invoked_at)):
             report.add_violation(Violation.STALE_ANSWER, exchange, f"{min_position=}")

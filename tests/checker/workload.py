@@ -22,6 +22,7 @@ WRITER_COUNT = 4
 READERS_PER_GATEWAY = 6
 MIN_MERCHANT_COUNT = 20
 PROBES_PER_SECOND = 5
+VERSIONED_DELETIONS_PER_SECOND = 2
 PROBE_IMAGES_PER_MERCHANT = 50
 PROBE_TIMEOUT_S = 10
 # Longer than the pauses that tests inject, so that a resumed gateway's answers are recorded.
@@ -74,6 +75,8 @@ class Workload:
         self._start_task(self._run_probe_uploader, next(generators))
         for gateway in self._gateways * READERS_PER_GATEWAY:
             self._start_task(self._run_reader, next(generators), gateway)
+        if self._uses_level_2_fields:
+            self._start_task(self._run_deleter, next(generators))
         return self
 
     def __exit__(self, exception_type: object, *exception: object) -> None:
@@ -172,6 +175,15 @@ class Workload:
                 write = (merchant, generator.make_write(merchant), uuid.uuid4().hex)
                 if self.send_write(*write):
                     acknowledged.append(write)
+
+    def _run_deleter(self, generator: RequestGenerator) -> None:
+        """A late deletion waits for the search nodes, so it has a client of its own."""
+        for _ in self._iterate_schedule(generator, 1 / VERSIONED_DELETIONS_PER_SECOND):
+            if candidates := [merchant for merchant in self.merchants if not merchant.is_probe]:
+                merchant = generator.random.choice(candidates)
+                self._recent_merchants.append(merchant)
+                for request in generator.make_deletion_events(merchant):
+                    self.send_write(merchant, request, uuid.uuid4().hex, "deletion")
 
     def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
         for _ in self._iterate_schedule(generator, self._read_interval_s):

@@ -7,7 +7,13 @@ from collections import defaultdict
 
 from tests.checker.bulk_import import find_import
 from tests.checker.history import NO_RESPONSE, Exchange
-from tests.checker.model import DELETE_PRODUCTS_PATH, MerchantState, MerchantTimeline, Write
+from tests.checker.model import (
+    DELETE_MERCHANTS_PATH,
+    DELETE_PRODUCTS_PATH,
+    MerchantState,
+    MerchantTimeline,
+    Write,
+)
 from tests.checker.report import Report, Violation
 
 FRESHNESS_BOUND_S = 4
@@ -18,7 +24,7 @@ def parse_write(exchange: Exchange) -> Write:
     body = exchange.parse_request()
     if exchange.method != "PUT":
         items = next(value for name, value in body.items() if name != "versions")
-        return Write(exchange.path, items, exchange.sent_at)
+        return Write(exchange.path, items, exchange.sent_at, versions=body.get("versions", []))
     if "images" not in body:
         return Write(exchange.path, [body], exchange.sent_at)
     product_id = int(exchange.path.split("/")[3])
@@ -26,7 +32,10 @@ def parse_write(exchange: Exchange) -> Write:
         return Write(DELETE_PRODUCTS_PATH, [product_id], exchange.sent_at)
     owner = {"product_id": product_id, "merchant_id": body["merchant_id"]}
     images = [image | owner for image in body["images"]]
-    return Write("/v1/images", images, exchange.sent_at, replaced_product_id=product_id)
+    versions = [body["version"]] if "version" in body else []
+    return Write(
+        "/v1/images", images, exchange.sent_at, replaced_product_id=product_id, versions=versions
+    )
 
 
 def remove_stale_items(write: Write, stale_ids: list[str]) -> None:
@@ -34,7 +43,31 @@ def remove_stale_items(write: Write, stale_ids: list[str]) -> None:
         write.items = []
         return
     for stale_id in stale_ids:
-        write.items.remove(int(stale_id))
+        index = write.items.index(int(stale_id))
+        del write.items[index], write.versions[index : index + 1]
+
+
+def list_merchant_deletions(history: list[Exchange]) -> list[tuple[Write, int]]:
+    """Return each acknowledged deletion of a merchant with a version, and its lowest position.
+
+    A stale one is included, because it can have deleted images before a higher version ended.
+    """
+    deletions: dict[str, tuple[Write, int]] = {}
+    replies = sorted(
+        (row.received_at, int(row.parse_response()["log_position"]))
+        for row in history
+        if row.idempotency_key and row.status == 200
+    )
+    max_positions = [0, *itertools.accumulate((position for _, position in replies), max)]
+    for exchange in history:
+        key = exchange.idempotency_key
+        if not key or exchange.path != DELETE_MERCHANTS_PATH:
+            continue
+        first_position = max_positions[bisect.bisect_left(replies, (exchange.sent_at, 0))] + 1
+        write, _ = deletions.setdefault(key, (parse_write(exchange), first_position))
+        if exchange.status == 200:
+            write.last_position = int(exchange.parse_response()["log_position"])
+    return [pair for pair in deletions.values() if pair[0].versions and pair[0].last_position]
 
 
 def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
@@ -68,6 +101,7 @@ class WriteLog:
     def __init__(
         self, history: list[Exchange], report: Report, max_position: float = math.inf
     ) -> None:
+        self.max_position = max_position
         writes = collect_writes(history, report)
         self.bulk_import = find_import(history)
         commit = self.bulk_import.commit if self.bulk_import else None
@@ -93,8 +127,20 @@ class WriteLog:
                 report.counts["indeterminate_writes"] += 1
             else:
                 report.counts["rejected_writes"] += 1
+        late_positions = set()
+        for deletion, first_position in list_merchant_deletions(history):
+            timeline = timelines[deletion.merchant_id]
+            if first_position <= max_position and timeline.is_late(deletion):
+                timeline.add_late_deletion(deletion, first_position)
+                late_positions.add(deletion.last_position)
+        report.counts["late_deletions"] = len(late_positions)
         live_writes = [write for write in acknowledged if write is not commit]
-        report.write_latencies_s += [w.acknowledged_at - w.invoked_at for w in live_writes]
+        # A late deletion waits for the search nodes, and a bound on writes is one on the log.
+        report.write_latencies_s += [
+            write.acknowledged_at - write.invoked_at
+            for write in live_writes
+            if write.path != DELETE_MERCHANTS_PATH or write.last_position not in late_positions
+        ]
         report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
         replacements = [write for write in acknowledged if write.replaced_product_id is not None]

@@ -46,7 +46,7 @@ def back_up_during_faults(session: OperatorSession) -> None:
 
 def list_earlier_keys(history: list[Exchange], backup: Exchange) -> set[str]:
     """Return the names of the keys that were created before `backup`."""
-    changes = [row for row in history if row.path.startswith(KEYS_PATH) and not row.key_name]
+    changes = [row for row in history if row.path == KEYS_PATH and not row.key_name]
     return {
         row.parse_request()["name"]
         for row in changes

@@ -49,7 +49,9 @@ def check_export(directory: Path, log: WriteLog, report: Report) -> None:
     expected: Counter[tuple[object, ...]] = Counter()
     for merchant_id, timeline in log.timelines.items():
         state = timeline.get_state(position)
-        expected.update((key, row.product_id, row.category_id) for key, row in state.images.items())
+        for image_id, image in state.images.items():
+            row = (image_id, image.product_id, image.category_id)
+            expected[row] += row in actual or not state.may_lack(image)
         expected.update((product_id,) for product_id in state.delisted_products)
         expected[merchant_id, state.rules] += state.rules != Rules()
     report.counts["exported_items"] += expected.total()

@@ -1,11 +1,13 @@
-"""A procedure that revokes an API key while a gateway is paused or cut off."""
+"""Procedures that revoke a key or an old secret while a gateway is paused or cut off."""
 
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.checker.history import Exchange, Recorder
-from tests.checker.key_checks import KEYS_PATH
+from tests.checker.key_checks import KEYS_PATH, get_secret_name
+from tests.checker.model import DELETE_IMAGES_PATH, IDS_PER_MERCHANT
 from tests.checker.operations import Request
 from tests.checker.write_log import FRESHNESS_BOUND_S
 from tests.faults.injectors import FAULTS
@@ -38,9 +40,40 @@ def send_with_key(recorder: Recorder, client: Gateway, name: str, request: Reque
     return recorder.send_request(client, *request, label="key", timeout_s=30, key_name=name)
 
 
-def revoke_key_during_fault(session: OperatorSession, kind: str) -> None:
+def send_write_with_key(session: OperatorSession, name: str, write: Request, key: str) -> None:
+    """Retry through any gateway. The checker requires one position for one idempotency key."""
+
+    def try_write() -> bool:
+        gateway = session.random.choice(session.cluster.gateways)
+        client = Gateway(gateway.url, session.api_keys[name], gateway.ca_file)
+        return (
+            session.workload.recorder.send_request(client, *write, key, "key", key_name=name).status
+            == 200
+        )
+
+    wait_until(try_write, f"a write with {name}", TIMEOUT_S)
+
+
+def rotate_key(session: OperatorSession, name: str) -> str:
+    """Return the name of the new secret."""
+
+    def try_rotate() -> Exchange | None:
+        # After its reply, a failed attempt can no longer add the newest secret.
+        reply = session.workload.recorder.send_request(
+            session.cluster.gateway, "POST", f"{KEYS_PATH}/{name}/rotate", {}, timeout_s=30
+        )
+        return reply if reply.status == 201 else None
+
+    secret = wait_until(try_rotate, f"a new secret of {name}", TIMEOUT_S).parse_response()["key"]
+    session.api_keys[get_secret_name(name, 1)] = secret
+    return get_secret_name(name, 1)
+
+
+def revoke_key_during_fault(
+    session: OperatorSession, kind: str, name: str, revocation: Request
+) -> None:
+    """`revocation` ends the first secret of the key."""
     cluster, recorder = session.cluster, session.workload.recorder
-    name = create_key(session)
     client = Gateway(cluster.gateways[1].url, session.api_keys[name], cluster.gateway.ca_file)
     # If a gateway applied the delete, the history would show a lost write, whatever its reply.
     merchant_id = next(each.id for each in session.workload.merchants if each.is_probe)
@@ -63,7 +96,7 @@ def revoke_key_during_fault(session: OperatorSession, kind: str) -> None:
             time.sleep(0.2)
 
     def try_revoke() -> bool:
-        reply = recorder.send_request(cluster.gateway, "DELETE", f"{KEYS_PATH}/{name}")
+        reply = recorder.send_request(cluster.gateway, *revocation)
         return reply.status in (200, 404)
 
     with ThreadPoolExecutor(max_workers=len(requests)) as executor:
@@ -81,4 +114,23 @@ def revoke_key_during_fault(session: OperatorSession, kind: str) -> None:
 def revoke_keys(session: OperatorSession) -> None:
     with session.overlap_faults({"gateway-1"}):
         for kind in ("pause", session.random.choice(("partition", "drop_inbound"))):
-            revoke_key_during_fault(session, kind)
+            name = create_key(session)
+            revoke_key_during_fault(session, kind, name, Request("DELETE", f"{KEYS_PATH}/{name}"))
+
+
+def rotate_keys(session: OperatorSession) -> None:
+    """The new secret repeats a write of the old one, before and after that is retired."""
+    # No image has this ID, so the reads of a restored cluster do not depend on the write.
+    image_id = session.workload.merchants[0].id + IDS_PER_MERCHANT - 1
+    write = Request("POST", DELETE_IMAGES_PATH, {"image_ids": [image_id]})
+    idempotency_key = uuid.uuid4().hex
+    with session.overlap_faults({"gateway-1"}):
+        name = create_key(session)
+        send_write_with_key(session, name, write, idempotency_key)
+        new_name = rotate_key(session, name)
+        send_write_with_key(session, new_name, write, idempotency_key)
+        kind = session.random.choice(("pause", "partition", "drop_inbound"))
+        revoke_key_during_fault(
+            session, kind, name, Request("POST", f"{KEYS_PATH}/{name}/retire", {})
+        )
+        send_write_with_key(session, new_name, write, idempotency_key)

@@ -24,7 +24,7 @@ from tests.faults.backup_procedures import (
 from tests.faults.campaign import Round, run_round
 from tests.faults.export_procedures import check_exports, export_during_faults
 from tests.faults.import_procedures import find_upload_differences, import_files
-from tests.faults.key_procedures import create_key, revoke_keys
+from tests.faults.key_procedures import create_key, revoke_keys, rotate_keys
 from tests.faults.mechanism_counts import (
     count_filtered_reads,
     count_logged_events,
@@ -84,6 +84,7 @@ PROCEDURES: dict[str, Callable[[OperatorSession], None]] = {
     "backup": back_up_during_faults,
     "export": export_during_faults,
     "revoke_keys": revoke_keys,
+    "rotate_keys": rotate_keys,
     "rotate_certificate": rotate_certificate,
     "evict_and_restart": evict_and_restart,
     "split_and_join": split_and_join,

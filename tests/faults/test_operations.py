@@ -17,5 +17,15 @@ def test_promises_hold_through_operator_procedures(tmp_path):
         "imported_list_items_removed_earlier",
         "import_watermark_checks",
         "revoked_key_requests",
+        "late_deletions",
     ):
         assert history_report.counts[name] > 0, name
+
+
+def test_promises_hold_through_a_key_rotation(tmp_path):
+    history_report, *restore_reports = run_operations_campaign(
+        tmp_path, ["rotate_keys"], seed=1, bounds=OUTAGE_BOUNDS
+    )
+    assert not any(report.violations for report in [history_report, *restore_reports])
+    assert history_report.counts["key_rotations"] == 1
+    assert history_report.counts["revoked_key_requests"] > 0
