@@ -1,7 +1,10 @@
 """The client's kernel stops sending a request once its call has failed."""
 
+import http.client
 import multiprocessing
+import select
 import socket
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +14,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from kestrel_search import Client, UnavailableError
+from tests.harness.processes import run_command
 
 ATTEMPT_TIMEOUT_S = 1
 
@@ -47,6 +51,44 @@ def test_failed_write_does_not_arrive_later(has_forked):
             while not request.endswith(b"}") and (part := connection.recv(1 << 16)):
                 request += part
         assert not request.endswith(b"}"), "the whole request has arrived"
+
+
+def accept_tls_connection(listener, directory):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "server.crt", directory / "server.key")
+    return context.wrap_socket(listener.accept()[0], server_side=True)
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+@pytest.mark.parametrize("step", ["connect", "getresponse"])
+def test_fork_during_a_failed_write_leaves_no_connection(monkeypatch, tmp_path, scheme, step):
+    """On a slow link, a connection that stays open delivers its write after the error."""
+    options = "-x509 -nodes -newkey ed25519 -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    paths = ["-out", tmp_path / "server.crt", "-keyout", tmp_path / "server.key"]
+    run_command("openssl", "req", *options.split(), *paths)
+    with ExitStack() as stack:
+        owner = socket.socket if step == "connect" else http.client.HTTPConnection
+        run_step = getattr(owner, step)
+
+        def fork_and_run_step(*arguments):
+            fork_idle_child(stack)
+            return run_step(*arguments)
+
+        monkeypatch.setattr(owner, step, fork_and_run_step)
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.settimeout(60)
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        url = f"{scheme}://127.0.0.1:{listener.getsockname()[1]}"
+        timeouts_s = {"attempt_timeout_s": ATTEMPT_TIMEOUT_S, "retry_timeout_s": 0}
+        client = Client(url, "key", ca_file=tmp_path / "server.crt", **timeouts_s)
+        write = pool.submit(client.relist_products, [1])
+        is_tls = scheme == "https"
+        connection = accept_tls_connection(listener, tmp_path) if is_tls else listener.accept()[0]
+        poller = select.poll()
+        poller.register(stack.enter_context(connection), select.POLLHUP)
+        with pytest.raises(UnavailableError):
+            write.result()
+        assert poller.poll(500), "the failed write's connection was not reset"
 
 
 class KeepAliveHandler(BaseHTTPRequestHandler):

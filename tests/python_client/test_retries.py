@@ -283,3 +283,13 @@ def test_time_without_zone_is_rejected(start_server):
     client = Client(start_server().url, "key")
     with pytest.raises(ValueError, match="uploaded_after"):
         client.search(np.ones(64), buyer=Buyer(1), uploaded_after=datetime(2027, 1, 1))
+
+
+def test_batch_of_unit_vectors_fits_the_default_limit_of_nginx(start_server):
+    server = start_server()
+    vectors = np.random.default_rng(0).normal(scale=1 / 8, size=(1000, 64)).astype(np.float32)
+    ids = [2**64 - 1] * len(vectors)
+    Client(server.url, "key").upload_images(ids, ids, ids, vectors, category_ids=65_535)
+    [(_, body)] = server.requests
+    assert len(json.dumps(body, separators=(",", ":"))) < 1 << 20
+    assert np.array_equal(np.float32([image["vector"] for image in body["images"]]), vectors)

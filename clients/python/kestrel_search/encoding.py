@@ -80,7 +80,9 @@ def _encode_categories(values: Iterable[Id]) -> list[int]:
 
 def encode_image_fields(vector: NDArray[np.float32], category_id: int) -> Json:
     """Omit the default category, which makes most uploads smaller."""
-    return {"vector": vector.tolist()} | ({"category_id": category_id} if category_id else {})
+    return {"vector": _encode_vector(vector)} | (
+        {"category_id": category_id} if category_id else {}
+    )
 
 
 def validate_vectors(vectors: ArrayLike, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
@@ -132,6 +134,11 @@ def order_items(items: list[Any], source: Iterable[Any]) -> list[Any]:
     return sorted(items) if isinstance(source, set | frozenset) else items
 
 
+def _encode_vector(vector: NDArray[np.float32]) -> list[float]:
+    """Nine digits identify a float32. With all 17, a batch exceeds nginx's limit of 1 MiB."""
+    return [float(f"{component:.9g}") for component in vector.tolist()]
+
+
 def _encode_regions(values: Iterable[Any], name: str) -> list[str]:
     regions = convert_to_list(values, name)
     if len(regions) > MAX_REGION_COUNT:
@@ -161,7 +168,7 @@ def _encode_field(name: str, value: Any) -> Any:
         case "mode" if value not in get_args(Mode):
             raise ValueError(f"{name} must be one of {get_args(Mode)}, got {value!r}")
         case "vector":
-            return validate_vectors(value, name, (DIMENSION,)).tolist()
+            return _encode_vector(validate_vectors(value, name, (DIMENSION,)))
         case "after" | "before":
             if not isinstance(value, datetime) or value.tzinfo is None:
                 raise ValueError(f"{name} must be a datetime with a time zone, got {value!r}")

@@ -3,20 +3,19 @@
 import json
 import os
 import random
-import socket
-import struct
 import time
 from collections.abc import Sequence
+from functools import partial
 
 import urllib3
 
+from kestrel_search.connections import StaleConnectionError, create_pool_manager
 from kestrel_search.errors import ApiError, UnavailableError
 from kestrel_search.models import Json
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
 TOO_MANY_REQUESTS = 429
 INSUFFICIENT_STORAGE = 507
-CONNECTIONS_PER_GATEWAY = 32
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 # For this long, a write that got 429 does not wait for a gateway that timed out or sent a 5xx.
@@ -53,8 +52,8 @@ class Transport:
             "Authorization": f"Bearer {api_key.strip()}",
             "Content-Type": "application/json",
         }
-        self._ca_file = ca_file and os.fspath(ca_file)
-        self._socket_options = _make_socket_options(send_timeout_s)
+        self._ca_file = os.fspath(ca_file) if ca_file else None
+        self._send_timeout_s = send_timeout_s
         self._pools: dict[tuple[int, int], urllib3.PoolManager] = {}
 
     def close(self) -> None:
@@ -68,15 +67,30 @@ class Transport:
         key = (os.getpid(), _fork_count)
         pool = self._pools.get(key)
         if pool is None:
-            pool = urllib3.PoolManager(
-                num_pools=len(self._urls),
-                maxsize=CONNECTIONS_PER_GATEWAY,
-                ca_certs=self._ca_file,
-                retries=False,
-                socket_options=self._socket_options,
-            )
+            pool = create_pool_manager(len(self._urls), self._ca_file, self._send_timeout_s)
             self._pools = {key: pool}
         return pool
+
+    def _send_attempt(
+        self,
+        method: str,
+        url: str,
+        payload: bytes | None,
+        headers: dict[str, str],
+        timeout_s: float,
+    ) -> urllib3.BaseHTTPResponse:
+        """Repeat a read once if a load balancer or gateway had dropped its idle connection."""
+        pool = self._get_pool()
+        send = partial(pool.request, method, url, body=payload, headers=headers, timeout=timeout_s)
+        try:
+            return send()
+        except urllib3.exceptions.ProtocolError as error:
+            if not isinstance(error.args[-1], StaleConnectionError):
+                raise
+            pool.clear()  # The other connections have been idle for longer.
+            if "Idempotency-Key" in headers:
+                raise  # The caller must know that this attempt may be saved.
+        return send()
 
     def _list_gateways(self) -> list[tuple[bool, int]]:
         """Return (is_faulty, index) of each gateway, in the order of the attempts."""
@@ -110,9 +124,7 @@ class Transport:
                 url = self._urls[index] + path
                 start_time = time.monotonic()
                 try:
-                    response = self._get_pool().request(
-                        method, url, body=payload, headers=headers, timeout=attempt_timeout_s
-                    )
+                    response = self._send_attempt(method, url, payload, headers, attempt_timeout_s)
                 except urllib3.exceptions.HTTPError as error:
                     # A gateway's reply says more than another one's silence.
                     last_error = last_error if isinstance(last_error, ApiError) else error
@@ -152,20 +164,6 @@ class Transport:
                 raise failure from last_error
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
-
-
-def _make_socket_options(send_timeout_s: float) -> list[tuple[int, int, int | bytes]]:
-    """Without these, the kernel retransmits a request for minutes after its call has failed."""
-    zero_linger = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
-    options: list[tuple[int, int, int | bytes]] = [
-        (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
-        (socket.SOL_SOCKET, socket.SO_LINGER, zero_linger),
-    ]
-    # close() has no effect on the connection of an attempt during which another thread forked.
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        timeout_ms = int(min(max(1000 * send_timeout_s, 1000), 2**31 - 1))
-        options.append((socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms))
-    return options
 
 
 def _is_throttled(error: Exception | None) -> bool:

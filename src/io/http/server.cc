@@ -10,6 +10,7 @@
 #include "io/http/handshake_thread.h"
 #include "io/rpc/acceptor.h"
 #include "io/rpc/descriptor_limit.h"
+#include "io/rpc/keepalive.h"
 
 namespace kestrel::http {
 namespace {
@@ -125,6 +126,7 @@ class Server::State : public std::enable_shared_from_this<State> {
   void handle_socket(rpc::Descriptor socket) {
     ::setsockopt(socket.get_value(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes,
                  sizeof(kMaxUnsentKernelBytes));
+    rpc::enable_keepalive(socket.get_value(), /*idle_s=*/30, /*interval_s=*/10);
     if (handshake_threads_.empty()) {
       add_stream(std::make_unique<rpc::Stream>(std::move(socket), nullptr));
     } else {

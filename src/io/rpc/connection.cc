@@ -7,6 +7,7 @@
 #include "io/rpc/address.h"
 #include "io/rpc/address_order.h"
 #include "io/rpc/failure_log.h"
+#include "io/rpc/keepalive.h"
 #include "io/rpc/level_negotiation.h"
 #include "io/rpc/method.h"
 
@@ -27,13 +28,9 @@ constexpr std::size_t kMaxQueuedBytes = 4 * kMaxMessageBytes;
 // Without the user timeout, retransmission backoff would keep a connection silent for as long
 // again as a network partition lasted.
 void configure_socket(int descriptor) {
-  const auto set_option = [descriptor](int level, int name, int value) {
-    ::setsockopt(descriptor, level, name, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  constexpr int kUserTimeoutMs = 3000;
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUserTimeoutMs, sizeof(kUserTimeoutMs));
+  enable_keepalive(descriptor, /*idle_s=*/10, /*interval_s=*/2);
 }
 
 }  // namespace
