@@ -5,16 +5,45 @@ CORE_COUNT := $(shell nproc)
 SEED_COUNT ?= 1000
 FUZZ_SECONDS ?= 10
 PYTHON_3_10 ?= python3.10
+# `make check` covers the changes since the common ancestor of HEAD and this commit.
+BASE ?= main
+TIDY_SOURCES ?= $(filter %.cc,$(CXX_FILES))
+RELEASE_TARGETS ?= all
 # A mount namespace that another process creates would keep the fault tests' volumes attached.
 WITH_PRIVATE_MOUNTS := $(if $(filter 0,$(shell id -u)),unshare --mount)
+# The sanitizer runtimes of GCC 12 cannot map their shadow memory under high-entropy ASLR.
+WITHOUT_ASLR := setarch -R
+# In depend mode, a cache miss runs only the compiler, and not the preprocessor before it.
+WITH_JOB_POOL := env CCACHE_DEPEND=1 CCACHE_PREFIX=$(CURDIR)/scripts/run_in_pool.py
+STAGE = @scripts/run-stage.sh $@
+select_checks = $(shell /usr/bin/python3 scripts/select_checks.py $1 $(BASE))
+# Makes build/units a CTest directory that holds the tests of the directories $1 under build/.
+combine_unit_tests = mkdir -p build/units/Testing/Temporary && \
+    cp tests/durations/ctest.txt build/units/Testing/Temporary/CTestCostData.txt && \
+    echo 'subdirs($(addprefix ../,$1))' >build/units/CTestTestfile.cmake
+
+# The pool serves its clients in proportion to their job counts. The simulations wait for the
+# release build, so it gets the largest share.
+UNITY_JOB_COUNT := $(shell echo $$((($(CORE_COUNT) + 2) / 3)))
+# A test with time bounds gets four cores.
+TIMED_WORKER_COUNT := $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) / 4)))
+FUNCTIONAL_WORKER_COUNT := $(shell echo $$(((3 * $(CORE_COUNT) + 3) / 4)))
+PYTEST := $(WITH_PRIVATE_MOUNTS) pytest --durations=0 --durations-min=5
 
 export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
 export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
+export TSAN_OPTIONS := suppressions=$(CURDIR)/cmake/tsan-suppressions.txt
+MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo package test lint format test-unit test-sanitizers test-python \
-        test-asan test-tsan test-simulation test-models test-fuzz \
-        bench-peers build-all build-packages test-tools
+TEST_BUILDS := build-all build-asan build-tsan build-fuzz
+PREREQUISITES := build build-packages test-packages test-tools $(TEST_BUILDS)
+ALREADY_BUILT := $(addprefix --assume-old=,$(PREREQUISITES))
+
+.PHONY: $(PREREQUISITES) demo package check check-stages test test-stages format lint lint-style \
+        lint-types lint-tidy test-unit test-all-units test-sanitizers test-asan test-tsan \
+        test-asan-cluster test-tsan-cluster test-python test-python-functional test-python-timed \
+        test-simulation test-seeds test-mutants test-models test-fuzz record-schedule bench-peers
 
 build: build-packages
 	cmake --preset release
@@ -26,54 +55,91 @@ demo: build
 package: build
 	scripts/package.sh build/release/bin/kestrel dist
 
-# Only the stages that do not depend on real time run concurrently.
-test: build-all
-	$(MAKE) --jobs=3 lint test-simulation test-models
-	$(MAKE) --jobs=1 test-unit test-sanitizers test-fuzz test-python
+test check:
+	@scripts/summarize-stages.sh $(MAKE) $@-stages
 
-lint: build-all
-	@clang-format --dry-run --Werror $(CXX_FILES)
-	python scripts/check_layers.py src
-	ruff format --check .
-	ruff check .
-	mypy
-	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) \
-	    env GLIBC_TUNABLES=glibc.malloc.hugetlb=1 \
-	    clang-tidy -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+# The stages of the first line do not depend on real time, and share the job pool. The others do,
+# so each line has the machine to itself.
+test-stages:
+	@$(MAKE) --jobs $(TEST_BUILDS) lint test-simulation test-models
+	@$(MAKE) $(ALREADY_BUILT) --jobs=1 test-all-units test-fuzz
+	@$(MAKE) $(ALREADY_BUILT) --jobs=$(TIMED_WORKER_COUNT) test-asan-cluster test-tsan-cluster
+	@$(MAKE) $(ALREADY_BUILT) test-python
+
+check-stages: LIBRARIES = $(call select_checks,libraries)
+check-stages:
+	@git merge-base $(BASE) HEAD >/dev/null
+	@$(MAKE) --jobs lint build-all TIDY_SOURCES='$(wildcard $(LIBRARIES:=/*.cc))' \
+	    RELEASE_TARGETS='kestrel $(LIBRARIES:=/all)' UNITY_JOB_COUNT=$(CORE_COUNT)
+	@$(call combine_unit_tests,$(addprefix release/,$(LIBRARIES)))
+	@$(if $(LIBRARIES),scripts/run-stage.sh check-units ctest --preset units --no-tests=ignore)
+	@scripts/run-stage.sh check-python $(PYTEST) -n auto $(call select_checks,python-tests)
 
 format: test-tools
 	@clang-format -i $(CXX_FILES)
 	ruff format .
 
+lint: lint-style lint-types lint-tidy
+
+lint-style: test-tools
+	$(STAGE) sh -ec 'clang-format --dry-run --Werror $(CXX_FILES); \
+	    python scripts/check_layers.py src; ruff format --check .; ruff check .'
+
+lint-types: test-tools
+	$(STAGE) mypy
+
+lint-tidy: test-packages
+	$(STAGE) sh -ec 'cmake --preset lint >/dev/null; cmake --build --preset lint -- --quiet; \
+	    /usr/bin/python3 scripts/run_clang_tidy.py --jobs=$(UNITY_JOB_COUNT) $(TIDY_SOURCES)'
+
 test-unit: build-all
-	ctest --preset release
+	$(STAGE) ctest --preset release
+
+# One CTest run over three builds, which starts the longest tests first.
+test-all-units: build-all build-asan build-tsan
+	@$(call combine_unit_tests,tsan asan release)
+	$(STAGE) $(WITHOUT_ASLR) ctest --preset units
 
 test-sanitizers: test-asan test-tsan
 
-# The sanitizer runtimes of GCC 12 cannot map their shadow memory under high-entropy ASLR.
-test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/cmake/tsan-suppressions.txt
-test-asan test-tsan: test-%: test-tools
-	cmake --preset $*
-	cmake --build --preset $* --target kestrel unit_tests
-	setarch -R ctest --preset $*
-	KESTREL_BINARY=build/$*/bin/kestrel setarch -R pytest tests/integration/test_main_job.py
+test-asan test-tsan: test-%: test-%-cluster
+	$(STAGE) $(WITHOUT_ASLR) ctest --preset $*
+
+test-asan-cluster test-tsan-cluster: test-%-cluster: build-% test-tools
+	$(STAGE) env KESTREL_BINARY=build/$*/bin/kestrel $(WITHOUT_ASLR) \
+	    pytest tests/integration/test_main_job.py
 
 test-python: build test-tools
-	$(WITH_PRIVATE_MOUNTS) pytest -n auto
+	@$(MAKE) $(ALREADY_BUILT) --jobs=1 test-python-functional test-python-timed
 
-test-simulation: build-all
-	build/release/bin/simulate log --seeds $(SEED_COUNT)
-	build/release/bin/simulate membership --seeds $(SEED_COUNT)
-	build/release/bin/simulate cluster --seeds $(SEED_COUNT)
-	python tests/simulation/check_mutants.py
+test-python-functional: build test-tools
+	$(STAGE) $(PYTEST) -n $(FUNCTIONAL_WORKER_COUNT) -m 'not timed'
 
-test-models: test-tools
-	python spec/check_models.py
+test-python-timed: build test-tools
+	$(STAGE) $(PYTEST) -n $(TIMED_WORKER_COUNT) -m timed
 
-test-fuzz: test-tools
-	cmake --preset fuzz
-	cmake --build --preset fuzz --target fuzz
-	tests/fuzz/run.sh $(FUZZ_SECONDS)
+test-simulation: test-seeds test-mutants
+
+test-seeds: build-all
+	$(STAGE) sh -ec 'for simulation in log membership cluster; do \
+	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done'
+
+test-mutants: build-all
+	$(STAGE) /usr/bin/python3 tests/simulation/check_mutants.py
+
+test-models: test-packages
+	$(STAGE) /usr/bin/python3 spec/check_models.py
+
+test-fuzz: build-fuzz
+	$(STAGE) tests/fuzz/run.sh $(FUZZ_SECONDS)
+
+# Saves the last `make test`'s longest tests, which start first, and what detected each mutant.
+record-schedule:
+	awk 'NF == 3 && $$3 >= 5 { printf "%s 1 %d\n", $$1, $$3 }' \
+	    build/units/Testing/Temporary/CTestCostData.txt | sort >tests/durations/ctest.txt
+	sed -nE 's/^([0-9]+)\.[0-9]+s call +(.+)/\2 \1/p' build/stages/test-python-*.log | \
+	    sort >tests/durations/pytest.txt
+	cp build/release/detections.json tests/simulation
 
 # Example: make bench-peers PEER_OPTIONS="--rows 16000000". The authors' wheel of Glass needs
 # Python 3.10; without that interpreter the results list glassppy under peers_not_run.
@@ -87,15 +153,23 @@ bench-peers: build test-tools
 	build/diskann-venv/bin/pip install --quiet diskannpy==0.7.0
 	PYTHONPATH=bench build/peers-venv/bin/python -m peers $(PEER_OPTIONS)
 
-build-all: build test-tools
-	cmake --build --preset release
+build-all: test-packages
+	$(STAGE) sh -ec 'cmake --preset release >/dev/null; \
+	    $(WITH_JOB_POOL) cmake --build --preset release --target $(RELEASE_TARGETS) -- --quiet'
+
+build-asan build-tsan: TARGETS := kestrel unit_tests
+build-fuzz: TARGETS := fuzz
+build-asan build-tsan build-fuzz: build-%: test-packages
+	$(STAGE) sh -ec 'cmake --preset $* >/dev/null; $(WITH_JOB_POOL) \
+	    cmake --build --preset $* --parallel $(UNITY_JOB_COUNT) --target $(TARGETS) -- --quiet'
 
 build-packages:
 	scripts/install-packages.sh scripts/build-packages.txt
 
-test-tools: build-packages
-	scripts/install-packages.sh scripts/test-packages.txt
-	test -x $(VENV)/bin/pip || /usr/bin/python3 -m venv $(VENV)
-	$(VENV)/bin/pip install --quiet --requirement requirements-dev.txt
-	scripts/install-minio.sh $(MINIO)
-	scripts/install-promtool.sh $(VENV)/bin
+test-packages: build-packages
+	$(STAGE) scripts/install-packages.sh scripts/test-packages.txt
+
+test-tools: test-packages
+	$(STAGE) sh -ec 'test -x $(VENV)/bin/pip || /usr/bin/python3 -m venv $(VENV); \
+	    $(VENV)/bin/pip install --quiet --requirement requirements-dev.txt; \
+	    scripts/install-minio.sh $(MINIO); scripts/install-promtool.sh $(VENV)/bin'

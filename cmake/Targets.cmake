@@ -1,5 +1,6 @@
 include(GoogleTest)
 add_custom_target(unit_tests)
+add_custom_target(generated_sources)
 
 # kestrel_add_test(NAME SOURCES file... DEPENDS target...)
 function(kestrel_add_test name)
@@ -8,7 +9,8 @@ function(kestrel_add_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE KESTREL_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES
+                       TEST_PREFIX "${KESTREL_TEST_PREFIX}")
   add_dependencies(unit_tests ${name})
 endfunction()
 
@@ -39,6 +41,8 @@ function(kestrel_add_proto name)
   add_custom_command(
     OUTPUT ${outputs} DEPENDS ${input}
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${input})
+  add_custom_target(generate_${name} DEPENDS ${outputs})
+  add_dependencies(generated_sources generate_${name})
   add_library(kestrel_proto_${name} STATIC ${outputs})
   target_include_directories(kestrel_proto_${name} SYSTEM PUBLIC ${output_directory})
   list(TRANSFORM ARGN PREPEND kestrel_proto_)

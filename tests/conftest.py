@@ -12,6 +12,7 @@ from tests.harness.cluster import Cluster, Settings
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.minio import MinioServer
 from tests.harness.processes import CORE_COUNT, reserve_ports
+from tests.harness.scheduling import is_timed_test, order_tests
 
 pytest.register_assert_rewrite("tests.integration.main_job", "tests.integration.scenarios")
 
@@ -64,12 +65,25 @@ def minio(tmp_path: Path) -> Iterator[MinioServer]:
             server.kill_server()
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Run the tests that share a module_cluster in one pytest-xdist worker."""
+@pytest.hookimpl(wrapper=True)
+def pytest_collection_modifyitems(
+    config: pytest.Config, items: list[pytest.Function]
+) -> Iterator[None]:
+    """Run the tests that share a module_cluster in one pytest-xdist worker, and long ones first."""
     for item in items:
         if "module_cluster" in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+        if is_timed_test(item):
+            item.add_marker(pytest.mark.timed)
+    yield  # Deselects the tests that -m and -k exclude.
+    if hasattr(config, "workerinput"):
+        items[:] = order_tests(items, config.workerinput["workercount"])
+
+
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Name a failed test at once. pytest prints its traceback only after the last test."""
+    if report.failed:
+        print(f"\nFAILED {report.nodeid}", flush=True)
 
 
 def pytest_xdist_auto_num_workers() -> int:

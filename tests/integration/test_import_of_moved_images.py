@@ -2,10 +2,12 @@
 
 import signal
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 
 from tests.harness.images import make_image
+from tests.harness.polling import wait_until
 from tests.integration.test_import_state import hold_import, wait_for_writes, write_options
 from tests.integration.test_versions import put_images
 
@@ -71,24 +73,50 @@ def test_uploads_delete_an_image_that_has_moved_to_a_deleted_product(cluster, ga
     assert sum(gateway.count_images(wait_for_writes(gateway))) == 0
 
 
+@contextmanager
+def pause_command_at_message(command, message, directory):
+    """Yield the process, stopped where it has printed `message`. It ends after the block."""
+    output_path, trace_path = directory / "stderr.log", directory / "trace.log"
+    trace_path.touch()
+    # strace stops the command after each of its writes to stderr.
+    tracer = ["strace", "-D", "-o", trace_path, "-P", output_path, "-e", "inject=write:signal=STOP"]
+    with output_path.open("w") as output:
+        process = subprocess.Popen([*tracer, *command], stderr=output)
+    resume_count = 0
+
+    def has_stopped_at_message():
+        nonlocal resume_count
+        assert process.poll() is None, output_path.read_text()
+        if trace_path.read_text().count("stopped by SIGSTOP") == resume_count:
+            return False
+        if message in output_path.read_text():
+            return True
+        resume_count += 1
+        process.send_signal(signal.SIGCONT)
+        return False
+
+    def has_exited():
+        process.send_signal(signal.SIGCONT)
+        return process.poll() is not None
+
+    with process:
+        try:
+            wait_until(has_stopped_at_message, f"the message {message!r}")
+            yield process
+            wait_until(has_exited, "the end of the command", timeout_s=300)
+        finally:
+            process.kill()
+
+
 def test_put_while_delistings_are_sent_does_not_lose_the_move(cluster, gateway, tmp_path):
     delisted = [{"product_id": index} for index in range(100, 300_000)]
     arguments = write_files(tmp_path, versioned_product_ids=[2])
     arguments += [*write_options(tmp_path, delisted=delisted)[1:], "--as-uploads"]
     command = [cluster.binary, *arguments, "--config", cluster.config_path]
-    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
-        assert any(b"Sending rules" in line for line in process.stderr)
-        process.send_signal(signal.SIGSTOP)
-        try:
-            wait_for_writes(gateway)  # A backlog of delistings could get an upload 429.
-            assert put_images(gateway, 1, [7], version=1).status == 200
-            # The last delisting precedes the first version.
-            position = gateway.upload_images([make_image(9, product_id=299_999, merchant_id=2)])
-            image = gateway.call_endpoint("GET", f"/v1/images/9?min_log_position={position}")
-        finally:
-            process.send_signal(signal.SIGCONT)
-        process.communicate()
-    if not image["listed"]:
-        pytest.skip("the command had sent every delisting before it was paused")
+    with pause_command_at_message(command, "Sending rules", tmp_path) as process:
+        assert put_images(gateway, 1, [7], version=1).status == 200
+        # The last delisting precedes the first version.
+        position = gateway.upload_images([make_image(9, product_id=299_999, merchant_id=2)])
+        assert gateway.call_endpoint("GET", f"/v1/images/9?min_log_position={position}")["listed"]
     assert process.returncode == 1
     assert_image_is_moved(gateway)

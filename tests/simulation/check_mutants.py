@@ -1,7 +1,8 @@
 """Shows that the simulations detect each weakened rule in mutants.toml.
 
 A mutant is one source file, compiled from an edited copy and linked ahead of the libraries. The
-checkout is not changed.
+checkout is not changed. The seed or test that detections.json records for a mutant is tried first,
+and the others only if it no longer detects the mutant. `make record-schedule` updates that file.
 """
 
 import argparse
@@ -13,11 +14,14 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build/release"
+RUN_IN_POOL = REPOSITORY / "scripts/run_in_pool.py"
+DETECTIONS_PATH = Path(__file__).with_name("detections.json")
 MAX_SEED_COUNT = 30_000
 THREAD_COUNT = 8  # The mutant with the rarest violation needs thousands of seeds.
 TEST_TARGETS = {
@@ -27,6 +31,10 @@ TEST_TARGETS = {
     "log_state": "log_state_test",
     "log_archive": "log_archive_test",
 }
+VIOLATION_PATTERN = re.compile(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", re.S)
+FAILED_TEST_PATTERN = re.compile(r"FAILED  \] (\w+\.[\w/]+)")
+
+Detection = int | str  # A seed of a simulation, or the name of a test.
 
 
 def replace_output(command: list[str], output_path: Path) -> list[str]:
@@ -45,7 +53,7 @@ def build_mutant(mutant: dict[str, str], target: str, directory: Path) -> Path:
     units = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
     command = shlex.split(next(u["command"] for u in units if u["file"] == str(original_path)))
     command = replace_output([*command[:-1], str(source_path), "-w"], object_path)
-    subprocess.run(command, cwd=BUILD_DIRECTORY, check=True)
+    subprocess.run([RUN_IN_POOL, *command], cwd=BUILD_DIRECTORY, check=True)
 
     link_line = subprocess.check_output(
         ["ninja", "-t", "commands", "-s", f"bin/{target}"], cwd=BUILD_DIRECTORY, text=True
@@ -56,43 +64,63 @@ def build_mutant(mutant: dict[str, str], target: str, directory: Path) -> Path:
     return program
 
 
-def run_detector(program: Path, detector: str) -> subprocess.CompletedProcess[str]:
+def run_program(*command: str | Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([RUN_IN_POOL, *command], capture_output=True, text=True, check=False)
+
+
+def run_detector(
+    program: Path, detector: str, recorded_detection: Detection | None
+) -> Iterator[subprocess.CompletedProcess[str]]:
+    """Yields the result of each attempt to detect the mutant, from the cheapest one on."""
     if detector in TEST_TARGETS:
-        return subprocess.run([program], capture_output=True, text=True, check=False)
+        if isinstance(recorded_detection, str):
+            yield run_program(program, f"--gtest_filter={recorded_detection}")
+        yield run_program(program, "--gtest_fail_fast")
+        return
+    if isinstance(recorded_detection, int):
+        yield run_program(program, detector, f"--first-seed={recorded_detection}", "--seeds=1")
+    command = [str(program), detector, f"--seeds={MAX_SEED_COUNT}"]
+    yield (result := run_program(*command, f"--threads={THREAD_COUNT}"))
     # A later seed can crash a mutant before an earlier one reports. One thread keeps their order.
-    for thread_count in (THREAD_COUNT, 1):
-        command = [str(program), detector, f"--threads={thread_count}", f"--seeds={MAX_SEED_COUNT}"]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if result.returncode >= 0 or "violation: " in result.stdout:
-            break
-    return result
+    if result.returncode < 0:
+        yield run_program(*command, "--threads=1")
 
 
-def check_mutant(name: str, mutant: dict[str, str]) -> bool:
-    """Returns whether the mutant's detector reports it. A crash does not count."""
+def check_mutant(
+    name: str, mutant: dict[str, str], recorded_detection: Detection | None
+) -> Detection | None:
+    """Returns what detects the mutant, if anything does. A crash does not count."""
     with tempfile.TemporaryDirectory() as directory:
         target = TEST_TARGETS.get(mutant["detector"], "simulate")
         program = build_mutant(mutant, target, Path(directory))
-        result = run_detector(program, mutant["detector"])
-    if match := re.search(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", result.stdout, re.S):
-        verdict = f"detected at seed {match[2]}: {match[1]}"
-    elif match := re.search(r"FAILED  \] (\w+\.\w+)", result.stdout):
-        verdict = f"detected by {match[1]}"
-    else:
-        verdict = f"NOT DETECTED (exit code {result.returncode}) {result.stderr}"
-    print(f"{name}: {verdict}", flush=True)
-    return match is not None
+        for result in run_detector(program, mutant["detector"], recorded_detection):
+            if match := VIOLATION_PATTERN.search(result.stdout):
+                print(f"{name}: detected at seed {match[2]}: {match[1]}", flush=True)
+                return int(match[2])
+            if match := FAILED_TEST_PATTERN.search(result.stdout):
+                print(f"{name}: detected by {match[1]}", flush=True)
+                return match[1]
+    print(f"{name}: NOT DETECTED (exit code {result.returncode}) {result.stderr}", flush=True)
+    return None
 
 
 def main() -> int:
     mutants = tomllib.loads(Path(__file__).with_name("mutants.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(mutants), help="default: all mutants")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
+    recorded = json.loads(DETECTIONS_PATH.read_text())
+    # Seeds go stale when the simulated code changes, so their searches start first.
+    names = sorted(arguments.names, key=lambda name: mutants[name]["detector"] in TEST_TARGETS)
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = [executor.submit(check_mutant, name, mutants[name]) for name in arguments.names]
-    return 0 if all(result.result() for result in results) else 1
+        results = executor.map(
+            lambda name: check_mutant(name, mutants[name], recorded.get(name)), names
+        )
+        detections = dict(zip(names, results, strict=True))
+    updated = {name: (recorded | detections).get(name) for name in mutants}
+    (BUILD_DIRECTORY / DETECTIONS_PATH.name).write_text(json.dumps(updated, indent=2) + "\n")
+    return 1 if None in detections.values() else 0
 
 
 if __name__ == "__main__":
