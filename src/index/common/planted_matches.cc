@@ -1,10 +1,10 @@
 #include "index/common/planted_matches.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 #include <optional>
-#include <ranges>
 #include <vector>
 
 #include "index/common/search_goal.h"
@@ -134,8 +134,10 @@ PlantedRow plant_row(std::span<const Vector> rows, std::size_t row_index, WorkUn
     return std::isfinite(run_trial(query, level, score, kCheapMatchWork, search_index));
   };
   if (is_cheap(kFullMatchLevel)) return {sufficient_level, kFullMatchLevel};
-  const auto levels = std::views::iota(std::size_t{1}, kFullMatchLevel);
-  return {sufficient_level, *std::ranges::partition_point(levels, is_cheap) - 1};
+  std::array<std::size_t, kFullMatchLevel - 1> levels;
+  std::iota(levels.begin(), levels.end(), 1);
+  const std::size_t cheap_level = std::ranges::partition_point(levels, is_cheap) - levels.begin();
+  return {sufficient_level, cheap_level};
 }
 
 float select_match_effort(std::span<const PlantedRow> planted_rows) {
