@@ -36,10 +36,10 @@ def assert_promises(
     bounds: Bounds = DEFAULT_BOUNDS,
     is_only_writer: bool = True,
     seed: int = 0,
-    uses_level_2_fields: bool = True,
+    sends_late_deletions: bool = True,
 ) -> Iterator[CheckedRun]:
     """Record a history before, during and after the block, and fail on any violation."""
-    with Workload(cluster.gateways, seed, uses_level_2_fields=uses_level_2_fields) as workload:
+    with Workload(cluster.gateways, seed, sends_late_deletions=sends_late_deletions) as workload:
         run = CheckedRun(workload)
         run.wait_for_writes()
         yield run

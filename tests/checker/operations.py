@@ -41,13 +41,9 @@ class Merchant:
 
 
 class RequestGenerator:
-    """Not thread-safe: each client has its own.
+    """Not thread-safe: each client has its own."""
 
-    `uses_level_2_fields` adds the request fields that release 0.2.0 refuses.
-    """
-
-    def __init__(self, seed: str, uses_level_2_fields: bool = True) -> None:
-        self._uses_level_2_fields = uses_level_2_fields
+    def __init__(self, seed: str) -> None:
         self.random = random.Random(seed)
 
     def make_registration(self, merchant: Merchant) -> Request:
@@ -80,7 +76,7 @@ class RequestGenerator:
 
     def make_write(self, merchant: Merchant) -> Request:
         request = self._make_unversioned_write(merchant)
-        if not self._uses_level_2_fields or self.random.random() < 0.5 or request.body is None:
+        if self.random.random() < 0.5 or request.body is None:
             return request
         if request.method == "PUT":
             return request._replace(body=request.body | {"version": self._draw_version(merchant)})
@@ -201,8 +197,7 @@ class RequestGenerator:
             search = {"vector": vector, "buyer": self.make_buyer()}
         else:
             search = {"image_id": image_id, "buyer": self.make_buyer()}
-            if self._uses_level_2_fields:
-                search["exclude_source_product"] = self.random.random() < 0.5
+            search["exclude_source_product"] = self.random.random() < 0.5
         search["tiers"] = self.random.choice(("all", "all", "all", "hot", "auto"))
         if search["tiers"] == "auto":
             search["match_score"] = 0.9

@@ -43,10 +43,10 @@ class Workload:
         seed: int = 0,
         writes_per_second: float = 40,
         reads_per_second: float = 100,
-        uses_level_2_fields: bool = True,
+        sends_late_deletions: bool = True,
     ) -> None:
         self._gateways = list(gateways)
-        self._uses_level_2_fields = uses_level_2_fields
+        self._sends_late_deletions = sends_late_deletions
         self._seed = seed
         self._write_interval_s = WRITER_COUNT / writes_per_second
         self._read_interval_s = READERS_PER_GATEWAY * len(gateways) / reads_per_second
@@ -66,16 +66,13 @@ class Workload:
         return self.recorder.history
 
     def __enter__(self) -> Self:
-        generators = (
-            RequestGenerator(f"{self._seed}/{index}", self._uses_level_2_fields)
-            for index in itertools.count()
-        )
+        generators = (RequestGenerator(f"{self._seed}/{index}") for index in itertools.count())
         for _ in range(WRITER_COUNT):
             self._start_task(self._run_writer, next(generators))
         self._start_task(self._run_probe_uploader, next(generators))
         for gateway in self._gateways * READERS_PER_GATEWAY:
             self._start_task(self._run_reader, next(generators), gateway)
-        if self._uses_level_2_fields:
+        if self._sends_late_deletions:
             self._start_task(self._run_deleter, next(generators))
         return self
 

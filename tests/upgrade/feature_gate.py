@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.checker.assertions import assert_promises
 from tests.harness.cluster import Cluster
 from tests.harness.gateway import Gateway
-from tests.harness.images import make_images, make_vector
+from tests.harness.images import make_images
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY
 from tests.harness.rpc import FEATURE_LEVEL
@@ -18,7 +18,8 @@ from tests.upgrade.rolling_upgrade import restart_node, upgrade_nodes
 
 # Longer than a new leader and a controller need to raise the level.
 OBSERVATION_S = 4
-ITEM_ID = 5
+# A node of the previous release would misread a key with two secrets.
+ROTATION_REQUEST: tuple[str, str, Json] = ("POST", "/v1/admin/keys/feed/rotate", {})
 
 
 def get_status(cluster: Cluster) -> Json:
@@ -37,20 +38,6 @@ def wait_for_refusal(cluster: Cluster, name: str) -> None:
     wait_until(is_refused, f"refusal of {name}")
 
 
-def list_level_2_requests() -> list[tuple[str, str, Json]]:
-    """Return one request for each field that a node of level 1 would misread."""
-    images = [{"image_id": ITEM_ID, "vector": make_vector(ITEM_ID)}]
-    replacement = {"merchant_id": ITEM_ID, "images": images, "version": 1}
-    return [
-        ("PUT", f"/v1/merchants/{ITEM_ID}/visibility", {"mode": "public", "version": 1}),
-        ("PUT", f"/v1/products/{ITEM_ID}/images", replacement),
-        ("POST", "/v1/products/delist", {"product_ids": [ITEM_ID], "versions": [1]}),
-        ("POST", "/v1/products/relist", {"product_ids": [ITEM_ID], "versions": [2]}),
-        ("POST", "/v1/products/delete", {"product_ids": [ITEM_ID], "versions": [2]}),
-        ("POST", "/v1/admin/keys", {"name": "reader", "scopes": ["read"]}),
-    ]
-
-
 def send_until_available(gateway: Gateway, request: tuple[str, str, Json]) -> Response:
     def try_request() -> Response | None:
         response = gateway.send_request(*request)
@@ -59,29 +46,19 @@ def send_until_available(gateway: Gateway, request: tuple[str, str, Json]) -> Re
     return wait_until(try_request, f"reply other than 503 to {request[:2]}")
 
 
-def check_level_2_is_refused(cluster: Cluster) -> None:
+def check_rotation_is_refused(cluster: Cluster) -> None:
     for gateway in cluster.gateways:
-        for request in list_level_2_requests():
-            response = send_until_available(gateway, request)
-            assert response.status == 409, (request, response)
-            assert "until the upgrade is finished" in response.body["error"]["message"], response
-
-
-def check_level_2_is_applied(cluster: Cluster) -> None:
-    """No refused request has stored its version, and each accepted one does."""
-    for request in list_level_2_requests():
-        reply = cluster.gateway.call_endpoint(*request)
-        if "key" in reply:
-            continue
-        assert reply["stale_ids"] == [], (request, reply)
-        assert cluster.gateways[1].call_endpoint(*request)["stale_ids"] == [str(ITEM_ID)], request
+        response = send_until_available(gateway, ROTATION_REQUEST)
+        assert response.status == 409, response
+        assert "until the upgrade is finished" in response.body["error"]["message"], response
 
 
 def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.binary = KESTREL_BINARY
     old_level = get_feature_level(cluster)
     assert old_level < FEATURE_LEVEL
-    with assert_promises(cluster, uses_level_2_fields=False):
+    cluster.gateway.call_endpoint("POST", "/v1/admin/keys", {"name": "feed", "scopes": ["write"]})
+    with assert_promises(cluster, sends_late_deletions=False):
         for role in ("controller", "gateway", "builder", "log", "cold", "hot"):
             for name in cluster.get_node_names(role):
                 if name != last_name:
@@ -89,8 +66,7 @@ def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> N
                     assert get_feature_level(cluster) == old_level, f"rose after {name}"
         time.sleep(OBSERVATION_S)
         assert get_feature_level(cluster) == old_level
-        if old_level < 2:
-            check_level_2_is_refused(cluster)
+        check_rotation_is_refused(cluster)
 
         restart_node(cluster, last_name, KESTREL_BINARY)
         wait_until(lambda: get_feature_level(cluster) == FEATURE_LEVEL, "the new level")
@@ -102,7 +78,7 @@ def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> N
         time.sleep(OBSERVATION_S)
         restart_node(cluster, last_name, KESTREL_BINARY)
         cluster.gateway.wait_for_builds()
-    check_level_2_is_applied(cluster)
+    assert "key" in cluster.gateway.call_endpoint(*ROTATION_REQUEST)
 
 
 def check_paused_gateway(cluster: Cluster) -> None:

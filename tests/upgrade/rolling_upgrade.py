@@ -54,7 +54,7 @@ def main() -> None:
         import_images(cluster, arguments.images)
         with (
             run_peak_load(cluster, arguments.images) as load_report,
-            assert_promises(cluster, is_only_writer=False, uses_level_2_fields=False),
+            assert_promises(cluster, is_only_writer=False, sends_late_deletions=False),
         ):
             # The upgrade interrupts whatever builds these handoffs have started.
             with request_handoffs(cluster.gateways, 2):
