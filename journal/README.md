@@ -98,6 +98,7 @@ are single runs on a loaded machine, and show only large effects.
 - [feature-level](feature-level.md): Gating what an older release would apply differently
 - [external-assumptions](external-assumptions.md): Assumptions about S3, files, io_uring, OpenSSL and HTTP
 - [photo-search-example](photo-search-example.md): From a photo to 64 dimensions
+- [rolling-only-from-previous-release](rolling-only-from-previous-release.md): Rolling upgrades only from the previous release
 
 ## Verification
 
@@ -278,3 +279,11 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-truncated-csv-row](u-truncated-csv-row.md): a CSV file that ended within its last row was imported
 - [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
 - [records-audit](records-audit.md): Audit of the defects that earlier records admitted
+- [client-connections](client-connections.md): The Python client behind forks, load balancers and proxies
+- [csv-escapes-and-truncation](csv-escapes-and-truncation.md): CSV: shifted columns, wrapped headers and a truncated last cell
+- [ids-with-leading-zeros](ids-with-leading-zeros.md): Padded IDs and tables named other items
+- [import-misreads-long-numbers](import-misreads-long-numbers.md): The import changed components with 20 or more digits
+- [import-unknown-fields](import-unknown-fields.md): The import published rows whose restriction it did not know
+- [k2-log-permit](k2-log-permit.md): K2: only a command permits a new log
+- [key-rotation](key-rotation.md): A rotation keeps the key's identity
+- [merchant-scans](merchant-scans.md): A late deletion of a merchant is a scan

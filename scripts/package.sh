@@ -21,8 +21,6 @@ dpkg-query --search "${libraries[@]/#/*}" | cut --delimiter=: --fields=1 | sort 
 cp -r "$repository"/{CHANGELOG.md,api,deploy,docs,pyproject.toml} "$root"
 tar --create --exclude=__pycache__ --directory "$repository" clients | tar --extract --directory "$root"
 cp "$repository/scripts/package-readme.md" "$root/README.md"
-awk '/^## / { is_selected = $0 == "## Known issues"; if (is_selected) print "" } is_selected' \
-  "$repository/README.md" >>"$root/README.md"
 tar --create --gzip --owner=0 --group=0 --file "$output_directory/$name.tar.gz" \
   --directory "$staging_directory" "$name"
 echo "$output_directory/$name.tar.gz"

@@ -1,1 +1,1 @@
-"""Strict expected failures for the README's known issues that need real processes."""
+"""Strict expected failures for the rows of docs/known-issues.md that need real processes."""
