@@ -60,13 +60,18 @@ S3Credentials parse_credentials(const std::string& line) {
 }  // namespace
 
 Result<S3Location> parse_s3_location(const StoreOptions& options) {
-  const std::vector<std::string> components = absl::StrSplit(options.url, '/', absl::SkipEmpty());
+  std::vector<std::string> components = absl::StrSplit(options.url, '/', absl::SkipEmpty());
+  // libcurl and proxies remove dot segments after the request is signed.
+  std::erase(components, ".");
   const std::string host = components.size() < 2 ? "" : components[1];
   // The message omits the URL, which may hold a password.
   if (host.empty() || absl::StrContains(host, '@') ||
       options.url.find_first_of("?#") != std::string::npos) {
     return absl::InvalidArgumentError(
         "an S3 URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX], without credentials or a query");
+  }
+  if (std::ranges::count(components, "..") > 0) {
+    return make_error(StatusCode::kInvalidArgument, "url={} must not contain '..'", options.url);
   }
   const bool is_virtual_host = options.is_virtual_host || is_aws_virtual_host(host) ||
                                (components.size() == 2 && can_start_with_bucket(host));

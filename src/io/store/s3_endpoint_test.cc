@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/store/s3_signature.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
 
@@ -37,6 +38,26 @@ TEST(S3EndpointTest, UrlWithoutABucketOrWithExtraPartsIsRefused) {
                           "https://s3.amazonaws.com", "https://a:b@c/d", "https://c/d?e"}) {
     EXPECT_EQ(describe_location(url), "error") << url;
   }
+}
+
+TEST(S3EndpointTest, PathHasNoDotSegments) {
+  EXPECT_EQ(describe_location("http://minio/./b/./p//q/."), "http://minio/b p/q/");
+  EXPECT_EQ(describe_location("http://minio/b/p/../q"), "error");
+}
+
+TEST(S3EndpointTest, EquivalentHostsHaveOneSignature) {
+  const auto sign_url = [](const std::string& origin) {
+    S3Headers headers{{"x-amz-content-sha256", "0"}};
+    sign_s3_request("GET", origin + "/b/key", {"access", "secret"}, "region", 0, headers);
+    return headers;
+  };
+  for (const char* origin : {"http://s3.example:80", "https://s3.example:443", "http://S3.Example",
+                             "http://s3.example.:080", "http://s3.example:"}) {
+    EXPECT_EQ(sign_url(origin), sign_url("http://s3.example")) << origin;
+  }
+  EXPECT_EQ(sign_url("http://s3.example:443").at("host"), "s3.example:443");
+  EXPECT_EQ(sign_url("http://[::1]:80").at("host"), "[::1]");
+  EXPECT_EQ(sign_url("http://[::80]").at("host"), "[::80]");
 }
 
 std::vector<std::string> read_credential_fields(const std::string& text) {

@@ -1,7 +1,10 @@
 #include "io/store/s3_signature.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <absl/time/time.h>
 #include <openssl/hmac.h>
 
@@ -19,17 +22,29 @@ std::string compute_hmac(const std::string& key, const std::string& text) {
   return {digest.begin(), digest.end()};
 }
 
+// Proxies pass the host on in lowercase, without a final dot and without the scheme's default port.
+std::string normalize_authority(const std::string& authority, int default_port) {
+  const std::size_t colon = authority.ends_with(']') ? authority.npos : authority.rfind(':');
+  const std::string host =
+      absl::AsciiStrToLower(absl::StripSuffix(authority.substr(0, colon), "."));
+  int port = 0;
+  const bool has_port =
+      colon != authority.npos && absl::SimpleAtoi(authority.substr(colon + 1), &port);
+  return has_port && port != default_port ? fmt::format("{}:{}", host, port) : host;
+}
+
 }  // namespace
 
 void sign_s3_request(std::string_view method, std::string_view url,
                      const S3Credentials& credentials, std::string_view region, TimeMs time_ms,
                      S3Headers& headers) {
+  const int default_port = url.starts_with("https:") ? 443 : 80;
   url.remove_prefix(url.find("//") + 2);
   const std::pair<std::string, std::string> path_and_query =
       absl::StrSplit(std::string(url.substr(url.find('/'))), '?');
   const std::string time =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
-  headers["host"] = url.substr(0, url.find('/'));
+  headers["host"] = normalize_authority(std::string(url.substr(0, url.find('/'))), default_port);
   headers["x-amz-date"] = time;
   if (!credentials.session_token.empty()) {
     headers["x-amz-security-token"] = credentials.session_token;
