@@ -142,8 +142,9 @@ Status rename_durably(const Path& source, const Path& target) {
 
 Status sync_directory(const Path& directory) {
   ASSIGN_OR_RETURN(const File file, File::open(directory, O_RDONLY | O_DIRECTORY));
-  if (::fsync(file.get_descriptor()) != 0) return make_file_error(errno, "fsync", directory);
-  return {};
+  // EINVAL: the file system cannot synchronize a directory, like some network shares.
+  if (::fsync(file.get_descriptor()) == 0 || errno == EINVAL) return {};
+  return make_file_error(errno, "fsync", directory);
 }
 
 Result<File> lock_directory(const Path& directory) {

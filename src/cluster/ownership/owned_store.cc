@@ -9,6 +9,7 @@
 
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/retention.h"
+#include "io/store/exclusive_creation.h"
 #include "io/store/pending_request.h"
 #include "io/store/retry.h"
 
@@ -60,7 +61,8 @@ Status check_store_is_unused(store::ObjectStore& store) {
                       "url={} holds a backup; use an empty location", store.get_url());
   }
   for (const std::string& prefix : kManagedPrefixes) {
-    ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
+    ASSIGN_OR_RETURN(auto objects, store.list_objects(prefix));
+    std::erase_if(objects, [](const auto& object) { return store::is_proposal_key(object.key); });
     if (objects.empty()) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "url={} has no owner marker, but holds key={}; use an empty location",

@@ -3,7 +3,6 @@
 namespace kestrel::store {
 
 Status claim_contents(ObjectStore& store, const std::string& key, std::string_view claim) {
-  // Reading first also protects an existing claim on a server without conditional writes.
   Result<std::string> stored = store.get_object(key);
   if (absl::IsNotFound(stored.status())) {
     if (Status status = store.create_object(key, claim); !absl::IsAlreadyExists(status)) {

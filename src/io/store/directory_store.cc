@@ -1,10 +1,12 @@
 #include "io/store/directory_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cstdio>
 #include <map>
 #include <mutex>
 #include <regex>
@@ -12,6 +14,7 @@
 
 #include "base/progress_timer.h"
 #include "base/secrets.h"
+#include "io/store/exclusive_creation.h"
 #include "io/store/file_transfer.h"
 #include "io/store/pending_request.h"
 
@@ -22,6 +25,20 @@ namespace {
 bool is_temporary_key(const std::string& key) {
   static const auto* const kPattern = new std::regex(R"(\.[0-9a-f]{16}\.tmp$)");
   return key.ends_with(kTemporaryFileSuffix) && std::regex_search(key, *kPattern);
+}
+
+// Gives `source` the name `target`, unless that exists. link(2) is atomic on NFS, which lacks
+// RENAME_NOREPLACE; SMB and FAT have only the latter. Returns kUnimplemented if neither works.
+Status publish_without_replacing(const Path& source, const Path& target) {
+  const auto is_unsupported = [] { return errno == EOPNOTSUPP || errno == ENOSYS; };
+  if (::link(source.c_str(), target.c_str()) != 0) {
+    if (!is_unsupported() && errno != EPERM) return make_file_error(errno, "link", target);
+    if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE) != 0) {
+      if (is_unsupported() || errno == EINVAL) return absl::UnimplementedError("RENAME_NOREPLACE");
+      return make_file_error(errno, "rename", target);
+    }
+  }
+  return sync_directory(target.parent_path());
 }
 
 constexpr const char* kReadErrorPayload = "kestrel/read-error";
@@ -46,18 +63,14 @@ class DirectoryStore final : public ObjectStore {
     return write_object(key, [&](const File& file) { return file.write_at(0, bytes); });
   }
 
-  // link(2), unlike rename(2), never replaces its target, and is atomic on NFS too.
   Status create_object(const std::string& key, std::string_view bytes) override {
     const FileRequest request("write", root_);
     const std::string temporary_key =
         fmt::format("{}.{}{}", key, generate_random_token(8), kTemporaryFileSuffix);
     RETURN_IF_ERROR(put_object(temporary_key, bytes));
-    const Path path = root_ / key;
-    Status status = ::link((root_ / temporary_key).c_str(), path.c_str()) == 0
-                        ? sync_directory(path.parent_path())
-                        : make_file_error(errno, "link", path);
+    Status status = publish_without_replacing(root_ / temporary_key, root_ / key);
     status.Update(delete_object(temporary_key));
-    return status;
+    return absl::IsUnimplemented(status) ? create_object_by_proposal(*this, key, bytes) : status;
   }
 
   Result<std::string> get_object(const std::string& key) override {

@@ -31,6 +31,7 @@ class ObjectStore {
 
   virtual Status put_object(const std::string& key, std::string_view bytes) = 0;
   // Like put_object, but returns kAlreadyExists instead of replacing an object. For small objects.
+  // Of concurrent calls with different bytes, at most one succeeds; see exclusive_creation.h.
   virtual Status create_object(const std::string& key, std::string_view bytes) = 0;
   // The caller verifies the contents.
   virtual Result<std::string> get_object(const std::string& key) = 0;

@@ -93,7 +93,7 @@ StatusCode classify_error(long http_status, std::string_view error_code) {
   if (error_code == "NoSuchUpload") return StatusCode::kAborted;
   if (http_status == 412) return StatusCode::kAlreadyExists;
   if (http_status == 416) return StatusCode::kDataLoss;
-  if (http_status == 501) return StatusCode::kUnimplemented;
+  if (http_status == 501 || error_code == "NotImplemented") return StatusCode::kUnimplemented;
   if (http_status == 507) return StatusCode::kResourceExhausted;
   const bool is_transient = http_status == 200 || http_status == 408 || http_status == 409 ||
                             http_status == 429 || http_status >= 500 ||

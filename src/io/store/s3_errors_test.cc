@@ -243,7 +243,11 @@ TEST_F(S3ErrorsTest, DownloadWithProgressOutlastsThreeFailedAttempts) {
 }
 
 TEST_F(S3ErrorsTest, CreationIsConditional) {
-  add_response(make_s3_error(412, "PreconditionFailed"));
+  // The probe's write, conditional write and delete precede the first creation.
+  for (int round = 0; round < 2; ++round) {
+    add_response({200});
+    add_response(make_s3_error(412, "PreconditionFailed"));
+  }
   EXPECT_EQ(store->create_object("key", "abc").code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(get_last_header("If-None-Match"), "*");
 }

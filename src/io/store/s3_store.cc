@@ -3,8 +3,10 @@
 #include <pugixml.hpp>
 
 #include <algorithm>
+#include <atomic>
 #include <sstream>
 
+#include "io/store/exclusive_creation.h"
 #include "io/store/file_transfer.h"
 #include "io/store/s3_client.h"
 
@@ -40,11 +42,8 @@ class S3Store final : public ObjectStore {
   }
 
   Status create_object(const std::string& key, std::string_view bytes) override {
-    const S3Request request{
-        .method = "PUT", .key = key_prefix_ + key, .body = bytes, .is_create_only = true};
-    const Status status = client_->send_request(request).status();
-    // Some servers have no conditional writes.
-    return absl::IsUnimplemented(status) ? put_object(key, bytes) : status;
+    ASSIGN_OR_RETURN(const bool is_supported, probe_conditional_writes(key));
+    return is_supported ? put_if_absent(key, bytes) : create_object_by_proposal(*this, key, bytes);
   }
 
   Result<std::string> get_object(const std::string& key) override {
@@ -118,6 +117,26 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  Status put_if_absent(const std::string& key, std::string_view bytes) {
+    const S3Request request{
+        .method = "PUT", .key = key_prefix_ + key, .body = bytes, .is_create_only = true};
+    return client_->send_request(request).status();
+  }
+
+  // Servers without conditional writes refuse If-None-Match with various errors, or ignore it. The
+  // probe lies beside `key`, where the caller's credentials may write.
+  Result<bool> probe_conditional_writes(const std::string& key) {
+    if (is_probed_) return has_conditional_writes_.load();
+    const std::string probe_key = make_proposal_key(key);
+    RETURN_IF_ERROR(put_object(probe_key, ""));
+    const Status status = put_if_absent(probe_key, "");
+    delete_object(probe_key).IgnoreError();
+    if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) return status;
+    has_conditional_writes_ = absl::IsAlreadyExists(status);
+    is_probed_ = true;
+    return absl::IsAlreadyExists(status);
+  }
+
   using PartReader = std::function<Result<std::string>(std::uint64_t offset, std::uint64_t size)>;
 
   Result<pugi::xml_document> request_document(const S3Request& request, const char* root_name) {
@@ -200,6 +219,8 @@ class S3Store final : public ObjectStore {
   const std::shared_ptr<S3Client> client_;
   const std::string bucket_url_;
   const std::string key_prefix_;
+  std::atomic<bool> is_probed_ = false;
+  std::atomic<bool> has_conditional_writes_ = false;
 };
 
 }  // namespace
