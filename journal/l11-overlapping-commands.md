@@ -25,8 +25,8 @@ process.
 ## Limits
 
 A shard that never started in an abandoned export still joins it within 30 minutes. The shard that had
-started then begins another export, and shards of two exports are refused together. On an S3 server
-without conditional writes, two claims at the same instant can both succeed.
+started then begins another export, and shards of two exports are refused together. `--export-id` avoids that.
+[l11-claims-without-conditional-writes](l11-claims-without-conditional-writes.md) covers stores that cannot create an object atomically.
 
 The claim also kept an interrupted shard from being repeated in a new directory, as release 0.3.0 had promised. It now
 joins if another shard has finished, because a new run of all shards is then noticed at that one. Before that, the first
@@ -42,13 +42,23 @@ Test: `InterruptedShardJoinsAFinishedOneFromAnotherDirectory`.
 
 A few small requests per object. A store that has begun one restore refuses any other backup.
 
-## Open: a new export that starts with the interrupted shard
+## K24: a new export that starts with the interrupted shard
 
 Found by an independent model tester. Shard 0/2 has finished, and shard 1/2 was killed. Within 30 minutes, a new run into another
 directory starts with shard 1, which joins the old export. Shard 0 then starts a new one, and fails because the directory holds another
 position. No wrong data can be imported, and running all shards once more succeeds.
 
-No fix keeps the promise that an interrupted shard can be repeated alone. Take two runs: in one, the operator repeats shard 1 on a replacement
+In 0.4.0, no fix kept the promise that an interrupted shard can be repeated alone. Take two runs: in one, the operator repeats shard 1 on a replacement
 machine, and in the other starts a new export with it. Its arguments, its directory and the cluster's state are equal, and the first run
 needs the old position. Shard 0 cannot follow it afterwards: it would omit writes that were acknowledged before either command.
-Test: `KnownIssueNewExportThatStartsWithAnInterruptedShardHasTwoPositions`.
+
+The proof assumes equal arguments. With `--export-id`, a shard joins only the export of that name, whatever its directory or history.
+
+| Option | Verdict |
+|---|---|
+| Require the ID with `--shard`, and delete `--resume` and the directory rules | Simplest, and also covers a shard that never started. It breaks every documented sharded export, for a fault that cannot import wrong data |
+| Derive the ID from the output directory | Shards in several directories would silently become several exports |
+| An optional ID, and an error in the ambiguous case | Chosen. The error names `--resume` and `--export-id`. Repeating a shard in a new directory now always needs one of them |
+
+Tests: `NewExportThatStartsWithAnInterruptedShardHasOnePosition` and `InterruptedShardInAnotherDirectoryJoinsAFinishedOneOnlyIfResumed`,
+which replaces the test named above.

@@ -159,6 +159,20 @@ def test_interrupted_shard_is_resumed_in_another_directory(source, tmp_path):
         run_command(*command, "--resume")
 
 
+def test_shards_join_only_the_export_with_their_id(source, tmp_path):
+    def export_shard(export_id, shard):
+        options = ("--shard", shard, "--export-id", export_id)
+        source.run_cli("export", "--output", tmp_path / export_id, *options)
+
+    export_shard("monday", "0/2")
+    source.gateway.delete_images([3])
+    for export_id, shard in (("tuesday", "1/2"), ("monday", "1/2"), ("tuesday", "0/2")):
+        export_shard(export_id, shard)
+    assert read_images(tmp_path / "monday").keys() - read_images(tmp_path / "tuesday").keys() == {3}
+    with pytest.raises(RuntimeError, match="expected 1 to 64 letters"):
+        export_shard("", "0/2")
+
+
 def test_sharded_export_succeeds_after_the_advised_rebuild(source, tmp_path):
     for path in (source.directory / "store/builds").glob("*.rows"):
         path.unlink()

@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 #include <spdlog/stopwatch.h>
 
+#include <regex>
+
 #include "tools/cli/command.h"
 #include "tools/cli/shard_option.h"
 #include "tools/export/exporter.h"
@@ -41,6 +43,15 @@ void add_export_command(CLI::App& app) {
       ->add_flag("--resume", arguments->options.should_resume,
                  "Repeat an interrupted shard in another directory")
       ->needs("--shard");
+  const auto check_name = [](const std::string& name) -> std::string {
+    const bool is_valid = std::regex_match(name, std::regex("[A-Za-z0-9._:+-]{1,64}"));
+    return is_valid ? "" : "expected 1 to 64 letters, digits, '.', '_', ':', '+' or '-'";
+  };
+  command
+      ->add_option("--export-id", arguments->options.export_name,
+                   "A new name that every shard of this export gets; a shard joins no other export")
+      ->check(check_name)
+      ->excludes("--resume");
   command->add_option("--threads", arguments->options.thread_count, "Threads that write files")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();

@@ -100,8 +100,7 @@ Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
     return status;
   }
   log_client::LogClient client(cluster);
-  SharedExport shared(client, *cluster.store, options.shard_index, options.shard_count,
-                      lock.get_output_id(), options.should_resume);
+  SharedExport shared(client, *cluster.store, options, lock.get_output_id());
   Result<ExportDescriptor> descriptor = export_shard(cluster, options, client, shared, lock);
   if (!descriptor.ok()) {
     shared.fail_shard(descriptor.status()).IgnoreError();

@@ -15,7 +15,10 @@ struct ExportOptions {
   // Bounds memory at about 1.7 GB. If the row files lag the log by more positions, the export makes
   // several passes over them, each for a share of the image IDs.
   std::uint64_t max_masks_per_pass = 56'000'000;
-  // Joins the export in progress even if the shard has started in another directory.
+  // Names the export that a shard joins or starts. Empty: the order of the shards decides.
+  std::string export_name;
+  // Without a name, joins the export in progress even if the shard has started in another
+  // directory.
   bool should_resume = false;
 };
 

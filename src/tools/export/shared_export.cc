@@ -9,6 +9,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "io/store/content_claim.h"
+#include "io/store/exclusive_creation.h"
 
 namespace kestrel::catalog_export {
 namespace {
@@ -100,7 +101,8 @@ Status SharedExport::finish_shard() {
 
 Status SharedExport::fail_shard(const Status& error) {
   if (shard_count_ == 1 || !pin_ || absl::IsUnavailable(error)) return {};
-  ASSIGN_OR_RETURN(const auto claims, store_.list_objects(make_key(export_id_, "started-")));
+  ASSIGN_OR_RETURN(auto claims, store_.list_objects(make_key(export_id_, "started-")));
+  std::erase_if(claims, [](const auto& claim) { return store::is_proposal_key(claim.key); });
   return absl::IsDataLoss(error) || claims.size() == 1 ? remove_pin() : Status();
 }
 
@@ -113,7 +115,8 @@ Status SharedExport::remove_pin() {
 }
 
 std::string SharedExport::get_pin_prefix() const {
-  return fmt::format("export-of-{}-", shard_count_);
+  return fmt::format("export-of-{}-{}{}", shard_count_, export_name_,
+                     export_name_.empty() ? "" : ":");
 }
 
 std::uint64_t SharedExport::find_export_id(const pb::Manifest& manifest) const {
@@ -162,15 +165,21 @@ Result<std::uint64_t> SharedExport::start_export(const PlanFactory& create_plan,
 }
 
 Status SharedExport::claim_shard(std::uint64_t export_id) const {
+  const std::string claim_key = make_key(export_id, fmt::format("started-{}", shard_index_));
+  if (!export_name_.empty()) return store_.put_object(claim_key, output_id_);
   Status status = store_.get_object(make_marker_key(export_id, shard_index_)).status();
   if (status.ok()) return absl::AlreadyExistsError("the shard has finished");
   if (!absl::IsNotFound(status)) return status;
-  status = store::claim_contents(
-      store_, make_key(export_id, fmt::format("started-{}", shard_index_)), output_id_);
+  status = store::claim_contents(store_, claim_key, output_id_);
   if (!absl::IsAlreadyExists(status)) return status;
-  // A new run of all shards repeats the finished one too, which then starts a new export.
+  if (should_resume_) return {};
   ASSIGN_OR_RETURN(const auto markers, store_.list_objects(make_key(export_id, "finished-")));
-  return should_resume_ || !markers.empty() ? Status() : status;
+  if (markers.empty()) return status;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "shard {}/{} of the export in progress has started in another directory: pass "
+                    "--resume to finish that export, or give every shard of a new one the same "
+                    "--export-id",
+                    shard_index_, shard_count_);
 }
 
 }  // namespace kestrel::catalog_export
