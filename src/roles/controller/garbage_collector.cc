@@ -6,6 +6,20 @@
 #include "cluster/summary/cluster_summary.h"
 
 namespace kestrel::controller {
+namespace {
+
+// Returns the highest ID of a build with a key that `manifest` names and `objects` lacks, or 0.
+std::uint64_t find_last_missing_build(const pb::Manifest& manifest,
+                                      const std::vector<store::ObjectInfo>& objects) {
+  std::uint64_t build_id = 0;
+  for (const std::string& key : manifest::list_referenced_keys(manifest)) {
+    if (std::ranges::binary_search(objects, key, {}, &store::ObjectInfo::key)) continue;
+    build_id = std::max(build_id, manifest::parse_build_id(key).value_or(0));
+  }
+  return build_id;
+}
+
+}  // namespace
 
 void GarbageCollector::observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
                                             std::uint64_t last_id) {
@@ -42,6 +56,8 @@ Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
   // Read after the listing, so that its history is the one that wrote the listed objects.
   ASSIGN_OR_RETURN(const pb::Manifest manifest, read_manifest());
   const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(manifest);
+  // An outdated copy of the store lacks builds, and their inputs may hold the only copy of rows.
+  const std::uint64_t missing_build_id = find_last_missing_build(manifest, objects);
   std::map<std::uint64_t, Release> releases;
   std::vector<std::string> expired_keys;
   for (const store::ObjectInfo& object : objects) {
@@ -51,7 +67,8 @@ Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
     const Release& release =
         releases_.try_emplace(*build_id, Release{now, manifest_position_}).first->second;
     releases.emplace(*build_id, release);
-    if (now - release.time >= delay_ && !is_needed_by_log_replica(*build_id, release))
+    if (now - release.time >= delay_ && *build_id > missing_build_id &&
+        !is_needed_by_log_replica(*build_id, release))
       expired_keys.push_back(object.key);
   }
   releases_ = std::move(releases);

@@ -21,6 +21,7 @@ class GarbageCollector {
   // a history that a forced recovery has discarded.
   using ManifestReader = std::function<Result<pb::Manifest>()>;
 
+  // Keeps the builds before one that the manifest names and the store lacks.
   // Continues after an object that cannot be deleted, and then returns the first error.
   Status collect_garbage(const ManifestReader& read_manifest, Clock::time_point now);
   std::uint64_t get_deleted_count() const { return deleted_count_; }

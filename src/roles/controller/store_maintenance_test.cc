@@ -58,6 +58,16 @@ TEST_F(StoreMaintenanceTest, DeletesOnlyAbandonedBuilds) {
   EXPECT_TRUE(absl::IsNotFound(store->get_object("builds/12-abandoned").status()));
 }
 
+TEST_F(StoreMaintenanceTest, OutdatedCopyKeepsThePredecessorsOfAMissingBuild) {
+  ASSERT_OK(store->put_object("builds/16-abandoned", "x"));
+  snapshot.Clear();
+  snapshot.mutable_index_file()->set_key("builds/15-11.hot");
+  EXPECT_EQ(collect_garbage(), 1);
+  EXPECT_OK(store->get_object("builds/5-import-000000.rows"));
+  ASSERT_OK(store->put_object("builds/15-11.hot", "index"));
+  EXPECT_EQ(collect_garbage(), 2);
+}
+
 TEST_F(StoreMaintenanceTest, TaskInputOutlivesItsSegment) {
   *current.add_jobs()->add_tasks()->mutable_row_sets() = snapshot.row_sets();
   snapshot.Clear();
