@@ -602,6 +602,7 @@ components:
         scopes: {$ref: "#/components/schemas/Scopes"}
         created_at: {$ref: "#/components/schemas/Time"}
         rotated_at: {$ref: "#/components/schemas/Time"}
+        disabled: {type: boolean, description: Present while the key of a restored cluster is not enabled.}
         secret_count: {type: integer, description: Only in the list. Above 1 during a rotation.}
         key: {type: string}
     Keys:

@@ -17,6 +17,12 @@ add_nodes search 6 search 8703
 add_nodes builder 1 builder 8705
 add_nodes gateway 2 gateway 8700
 
-kestrel init --directory "$1" "${nodes[@]}" \
-  --set store.url=https://s3.example.internal/kestrel \
-  --set store.credentials_file=s3.key
+# Each role has its own store key, with the policy of its name in s3-policies. A key that several
+# roles share lets a compromised search node alter or delete the only copy of some images.
+credentials=(--set store.credentials_file=s3-operator.key)
+for role in log controller builder hot cold; do
+  credentials+=(--set "$role:store.credentials_file=s3-$role.key")
+done
+
+kestrel init --directory "$1" "${nodes[@]}" "${credentials[@]}" \
+  --set store.url=https://s3.example.internal/kestrel

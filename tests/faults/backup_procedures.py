@@ -62,6 +62,7 @@ def check_restored_backup(session: OperatorSession, backup: Exchange) -> Report:
     restored.run_cli("restore", "--input", input_directory)
     history, recorder = session.workload.history, Recorder()
     with restored:
+        restored.enable_restored_keys()
         gateway = restored.gateway
         position = backup.parse_response()["position"]
         session.workload.audit_merchants(restored.gateways, recorder, position)

@@ -132,6 +132,11 @@ class Cluster:
             self.binary, *arguments, "--config", self.config_path, timeout_s=timeout_s
         )
 
+    def enable_restored_keys(self) -> None:
+        self.run_cli("key", "enable", "--all")
+        for gateway in self.gateways:
+            gateway.call_endpoint("GET", "/v1/admin/keys")  # Waits for the log's last record.
+
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for name in names:
             if pid := self.nodes[name].get_running_pid():

@@ -20,6 +20,8 @@ class ServedCluster(Cluster):
                 for name in (f"{role}-{index}" for index in range(count)):
                     address, data_directory = self.provision_node(name, role)
                     options.append(f"--node={name}={role}@{address},{data_directory}")
+            if self.node_counts.get("log", 3) < 3:
+                options.append("--allow-nonredundant-log")
             run_command(self.binary, "init", "--directory", self.directory, *options)
             self.bootstrap_cluster()
         self.start_nodes(*self.nodes)

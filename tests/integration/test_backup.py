@@ -54,6 +54,47 @@ def test_restored_cluster_keeps_deletes_listings_and_rules(cluster, tmp_path):
         assert gateway.count_images(position) == (0, 1001)
 
 
+def test_restored_keys_work_only_once_they_are_enabled(cluster, tmp_path):
+    secrets = {
+        name: cluster.run_cli("key", "create", name, "--scope=admin,search").strip()
+        for name in ("leaked", "kept", "other")
+    }
+    secrets["kept-rotated"] = cluster.run_cli("key", "rotate", "kept").strip()
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    cluster.run_cli("key", "revoke", "leaked")
+    cluster.stop_cluster()
+
+    with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:
+
+        def list_accepted_names():
+            url = restored.gateway.url
+            return {
+                name
+                for name, secret in secrets.items()
+                if Gateway(url, secret).send_request("GET", "/v1/status").status != 401
+            }
+
+        assert list_accepted_names() == set()
+        keys = restored.gateway.call_endpoint("GET", "/v1/admin/keys")["keys"]
+        assert [key["name"] for key in keys if "disabled" not in key] == ["admin"]
+        assert restored.run_cli("key", "list").count("disabled") == 3
+        for arguments, message in (
+            (["revoke", "admin"], "last enabled"),
+            (["enable"], "Exactly 1 option"),
+            (["enable", "other", "--all"], "Exactly 1 option"),
+            (["enable", "other", "unknown"], "does not exist"),
+        ):
+            with pytest.raises(RuntimeError, match=message):
+                restored.run_cli("key", *arguments)
+        restored.run_cli("key", "enable", "kept")
+        wait_until(list_accepted_names, "an enabled key")
+        assert list_accepted_names() == {"kept", "kept-rotated"}
+        restored.run_cli("key", "revoke", "leaked")
+        restored.run_cli("key", "enable", "--all")
+        wait_until(lambda: "other" in list_accepted_names(), "the other key")
+        assert "leaked" not in list_accepted_names()
+
+
 def test_backup_to_s3_during_handoffs_holds_a_prefix_of_the_writes(start_cluster, minio, tmp_path):
     cluster = start_cluster({"controller.gc_delay_s": 0})
     fill_tiers(cluster, COLD_IMAGES, [])

@@ -68,4 +68,5 @@ def test_stored_backup_restores(recorded, tmp_path):
     run_command(cluster.binary, "local", "--init-only", "--data-dir", cluster.directory)
     cluster.run_cli("restore", "--input", tmp_path / "backup")
     with cluster:
+        cluster.enable_restored_keys()
         assert_catalog_through_builds(cluster, recorded)

@@ -173,10 +173,12 @@ Status revoke_api_key(pb::Manifest& manifest, const std::string& name) {
   const auto has_name = [&](const pb::ApiKey& key) { return key.name() == name; };
   RETURN_IF_ERROR(find_key(manifest, name).status());
   if (std::ranges::none_of(manifest.api_keys(), [&](const pb::ApiKey& key) {
-        return !has_name(key) && contains_name(key.scopes(), std::string(kAdminScope));
+        return !has_name(key) && !key.is_disabled() &&
+               contains_name(key.scopes(), std::string(kAdminScope));
       })) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "key \"{}\" is the last with the admin scope; create another first", name);
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "key \"{}\" is the last enabled one with the admin scope; create another first", name);
   }
   erase_matching(*manifest.mutable_api_keys(), has_name);
   return {};
@@ -210,6 +212,14 @@ Status retire_old_secrets(pb::Manifest& manifest, const std::string& name) {
                  [&, sha256 = key.newest_secret->sha256()](const pb::ApiKey& secret) {
                    return secret.name() == name && secret.sha256() != sha256;
                  });
+  return {};
+}
+
+Status enable_api_key(pb::Manifest& manifest, const std::string& name) {
+  RETURN_IF_ERROR(find_key(manifest, name).status());
+  for (pb::ApiKey& secret : *manifest.mutable_api_keys()) {
+    if (secret.name() == name) secret.clear_is_disabled();
+  }
   return {};
 }
 

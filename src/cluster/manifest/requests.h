@@ -42,7 +42,7 @@ void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs
 
 // kAlreadyExists for a duplicate name; kInvalidArgument for an invalid name or scope.
 Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key);
-// kNotFound for an unknown name; kFailedPrecondition for the last key with the admin scope.
+// kNotFound for an unknown name; kFailedPrecondition for the last enabled key with the admin scope.
 Status revoke_api_key(pb::Manifest& manifest, const std::string& name);
 // Adds a secret to a key, whose earlier ones stay valid. kNotFound for an unknown name;
 // kFailedPrecondition below kKeyRotationLevel, or if the key has too many secrets.
@@ -50,6 +50,8 @@ Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std
                       TimeMs time_ms);
 // Removes all of a key's secrets but the newest. kNotFound for an unknown name.
 Status retire_old_secrets(pb::Manifest& manifest, const std::string& name);
+// Enables every secret of a key that a restore disabled. kNotFound for an unknown name.
+Status enable_api_key(pb::Manifest& manifest, const std::string& name);
 
 struct ListedKey {
   const pb::ApiKey* newest_secret;  // Borrows from the manifest.

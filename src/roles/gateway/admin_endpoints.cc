@@ -170,6 +170,7 @@ http::Response render_keys(const Services& services, Deadline deadline) {
   for (const auto& [key, secret_count] : manifest::list_api_keys(topology->manifest)) {
     write_key_fields(*key, writer.begin_object());
     if (key->rotated_at_ms() != 0) writer.add_key("rotated_at").add_time(key->rotated_at_ms());
+    if (key->is_disabled()) writer.add_key("disabled").add_bool(true);
     writer.add_key("secret_count").add_number(static_cast<std::uint64_t>(secret_count));
     writer.end_object();
   }

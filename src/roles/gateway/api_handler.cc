@@ -114,9 +114,12 @@ ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const
   const query::Topology* topology = coordinator.get_topology();
   const pb::ApiKey* key =
       topology == nullptr ? nullptr : find_key(authorization, topology->manifest);
-  if (key == nullptr) {
-    if (coordinator.is_ready(read_clocks()))
-      return {make_unauthenticated_response("the key is unknown or revoked")};
+  if (key == nullptr || key->is_disabled()) {
+    if (coordinator.is_ready(read_clocks())) {
+      return {make_unauthenticated_response(
+          key == nullptr ? "the key is unknown or revoked"
+                         : "a restore has disabled the key; see `kestrel key enable`")};
+    }
     return {http::make_error_response(
         503, is_read(route.request_class) ? "visibility_unconfirmed" : "log_unavailable",
         "the gateway cannot confirm its list of keys with the log")};

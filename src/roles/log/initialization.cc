@@ -69,6 +69,8 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
       partition.clear_unloaded_replicas();
     }
   }
+  // The backup lacks later revocations, and the removals that clients must not see undone.
+  for (pb::ApiKey& key : *next.mutable_api_keys()) key.set_is_disabled(true);
   manifest::install_admin_key(next, absl::HexStringToBytes(cluster.admin_key_sha256),
                               get_wall_time_ms());
   return next;

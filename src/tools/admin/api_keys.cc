@@ -52,12 +52,25 @@ Status retire_old_secrets(log_client::LogClient& client, const std::string& name
   return client.update_manifest(remove_secrets, make_deadline(kTimeout)).status();
 }
 
+Status enable_api_keys(log_client::LogClient& client, const std::vector<std::string>& names) {
+  const auto enable_keys = [&](pb::ManifestUpdate& update) -> Status {
+    pb::Manifest& next = *update.mutable_manifest();
+    if (names.empty()) {
+      for (pb::ApiKey& key : *next.mutable_api_keys()) key.clear_is_disabled();
+    }
+    for (const std::string& name : names) RETURN_IF_ERROR(manifest::enable_api_key(next, name));
+    return {};
+  };
+  return client.update_manifest(enable_keys, make_deadline(kTimeout)).status();
+}
+
 Result<std::string> format_api_keys(log_client::LogClient& client) {
   ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(make_deadline(kTimeout)));
-  Table table = {{"NAME", "SCOPES", "CREATED", "SECRETS"}};
+  Table table = {{"NAME", "SCOPES", "CREATED", "STATE", "SECRETS"}};
   for (const auto& [key, secret_count] : manifest::list_api_keys(state.manifest())) {
     table.push_back({key->name(), absl::StrJoin(key->scopes(), ","),
-                     format_time(key->created_at_ms()), std::to_string(secret_count)});
+                     format_time(key->created_at_ms()), key->is_disabled() ? "disabled" : "enabled",
+                     std::to_string(secret_count)});
   }
   return format_table(table);
 }

@@ -12,6 +12,8 @@ Status revoke_api_key(log_client::LogClient& client, const std::string& name);
 // Returns a further secret of the key. The earlier ones stay valid until retire_old_secrets.
 Result<std::string> rotate_api_key(log_client::LogClient& client, const std::string& name);
 Status retire_old_secrets(log_client::LogClient& client, const std::string& name);
+// Enables the keys of a restored cluster with these names, or all if `names` is empty.
+Status enable_api_keys(log_client::LogClient& client, const std::vector<std::string>& names);
 // Returns a table with one row for each key.
 Result<std::string> format_api_keys(log_client::LogClient& client);
 

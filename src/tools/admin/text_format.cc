@@ -2,7 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
-#include <fmt/core.h>
+#include <fmt/ranges.h>
+#include <map>
 #include <set>
 
 namespace kestrel::admin {
@@ -32,17 +33,22 @@ std::string format_time(TimeMs time_ms) {
 std::string format_node_files(const config::ClusterConfig& cluster, const Path& config_path,
                               std::string_view node_name) {
   const bool is_placeholder = !cluster.find_node(node_name).ok();
-  std::set<std::string> credential_files;
+  std::map<std::string, std::set<std::string_view>> roles_by_file;
   for (const config::NodeConfig& node : cluster.nodes) {
     const Path path = node.settings.store_credentials_file;
     if (path.empty() || node.role == config::Role::kGateway) continue;
     if (is_placeholder || node.name == node_name) {
-      credential_files.insert(path.lexically_proximate(cluster.directory));
+      roles_by_file[path.lexically_proximate(cluster.directory)].insert(
+          config::get_role_name(node.role));
     }
   }
   std::string text = config_path.filename();
-  for (const std::string& file : credential_files) {
-    text += fmt::format(", {}{}", file, is_placeholder ? " (not for gateways)" : "");
+  for (const auto& [file, roles] : roles_by_file) {
+    text += ", " + file;
+    if (!is_placeholder) continue;
+    text += roles_by_file.size() == 1
+                ? " (not for gateways)"
+                : fmt::format(" (only for {} nodes)", fmt::join(roles, " and "));
   }
   return fmt::format("{}, tls/ca.crt and tls/{}.*", text, node_name);
 }

@@ -49,11 +49,14 @@ void add_backup_command(CLI::App& app) {
 void add_restore_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("restore", "Load a backup into a cluster before its first start");
-  set_action(*command, [options = add_backup_options(*command, "--input")] {
+  set_action(*command, [options = add_backup_options(*command, "--input")]() -> Status {
     const auto restore = [](auto& cluster, auto& input) {
       return backup::restore_backup(cluster, *input);
     };
-    return run_operation(*options, restore, "Restored");
+    RETURN_IF_ERROR(run_operation(*options, restore, "Restored"));
+    fmt::print(stderr,
+               "Only the new admin key works until `kestrel key enable` enables the others.\n");
+    return {};
   });
 }
 

@@ -1,4 +1,7 @@
+#include <map>
+
 #include "cluster/config/provisioning.h"
+#include "io/rpc/address.h"
 #include "tools/admin/text_format.h"
 #include "tools/cli/command.h"
 
@@ -9,7 +12,29 @@ struct InitOptions {
   std::string directory;
   std::vector<std::string> nodes;
   std::vector<std::string> settings;
+  bool allows_nonredundant_log = false;
 };
+
+// A cluster on one machine cannot outlast it anyway, and is accepted.
+Status check_log_redundancy(const std::vector<config::NodeDefinition>& nodes) {
+  std::map<std::string, std::size_t> replica_counts;
+  std::size_t total_count = 0;
+  for (const config::NodeDefinition& node : nodes) {
+    ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(node.address));
+    replica_counts[address.host] += node.role == config::Role::kLog;
+    total_count += node.role == config::Role::kLog;
+  }
+  for (const auto& [host, replica_count] : replica_counts) {
+    if (replica_counts.size() == 1 || replica_count == 0 || 2 * replica_count < total_count)
+      continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "host={} has {} of {} log nodes, so its loss stops the log and may lose "
+                      "acknowledged writes: put log nodes on three or more machines, or pass "
+                      "--allow-nonredundant-log",
+                      host, replica_count, total_count);
+  }
+  return {};
+}
 
 Status initialize_cluster(const InitOptions& options) {
   config::ConfigChange change{.setting_assignments = options.settings};
@@ -17,6 +42,7 @@ Status initialize_cluster(const InitOptions& options) {
     ASSIGN_OR_RETURN(const auto nodes, config::parse_node_definitions(text));
     change.nodes.insert(change.nodes.end(), nodes.begin(), nodes.end());
   }
+  if (!options.allows_nonredundant_log) RETURN_IF_ERROR(check_log_redundancy(change.nodes));
   ASSIGN_OR_RETURN(const auto cluster, config::create_cluster(options.directory, change));
   fmt::print(
       "Created cluster {0} in {1}.\n"
@@ -44,6 +70,8 @@ void add_init_command(CLI::App& app) {
                    "NAME-cold on PORT+1")
       ->required();
   command->add_option("--set", options->settings, "Setting, as [NODE_OR_ROLE:]KEY=VALUE");
+  command->add_flag("--allow-nonredundant-log", options->allows_nonredundant_log,
+                    "Accept a log that the loss of one of several machines stops");
   set_action(*command, [options] { return initialize_cluster(*options); });
 }
 

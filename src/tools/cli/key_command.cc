@@ -10,6 +10,7 @@ struct KeyArguments {
   std::string config_path;
   std::string name;
   std::vector<std::string> scopes;
+  std::vector<std::string> enabled_names;
 };
 
 // `remedy` says what to do if the only copy of the secret is lost.
@@ -34,6 +35,10 @@ Status rotate_key(log_client::LogClient& client, const KeyArguments& arguments) 
 
 Status retire_secrets(log_client::LogClient& client, const KeyArguments& arguments) {
   return admin::retire_old_secrets(client, arguments.name);
+}
+
+Status enable_keys(log_client::LogClient& client, const KeyArguments& arguments) {
+  return admin::enable_api_keys(client, arguments.enabled_names);
 }
 
 Status list_keys(log_client::LogClient& client, const KeyArguments&) {
@@ -67,6 +72,11 @@ void add_key_command(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
+  CLI::App* enable = add_command("enable", "Enable keys that a restore has disabled", enable_keys);
+  CLI::App* selection = enable->add_option_group("Keys")->require_option(1);
+  selection->add_option("names", arguments->enabled_names, "Names of the keys");
+  selection->add_flag("--all")->description(
+      "Every key, also those that were revoked after the backup");
   add_command("list", "List names and scopes", list_keys);
   for (CLI::App* command :
        {add_command("rotate", "Print a new secret for a key, whose old ones stay valid",

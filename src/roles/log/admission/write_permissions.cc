@@ -145,7 +145,7 @@ Status check_api_key(const rpc::Principal& caller, const pb::AppendRequest& requ
   }
   const auto key =
       std::ranges::find(current.api_keys(), compute_sha256(request.api_key()), &pb::ApiKey::sha256);
-  if (key != current.api_keys().end() &&
+  if (key != current.api_keys().end() && !key->is_disabled() &&
       manifest::contains_name(key->scopes(), std::string(manifest::kAdminScope))) {
     return {};
   }
