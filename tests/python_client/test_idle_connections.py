@@ -45,6 +45,7 @@ def server():
     with ThreadingHTTPServer(("127.0.0.1", 0), ForgetfulHandler) as server:
         server.known_handlers, server.request_count, server.is_down = set(), 0, False
         server.barrier = threading.Barrier(IDLE_CONNECTION_COUNT)
+        server.handle_error = lambda *_: None  # The client closes with a reset.
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
         server.shutdown()

@@ -1,29 +1,35 @@
 #include "cluster/config/machine_checks.h"
 
 #include <fmt/ranges.h>
-#include <netdb.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <set>
 
 #include "base/run_with_timeout.h"
 #include "cluster/archive/markers.h"
+#include "io/rpc/descriptor.h"
+#include "io/rpc/host_lookup.h"
 
 namespace kestrel::config {
 namespace {
 
-// Only an address of this machine can be bound. Sends nothing to `host`.
+// Only an address of this machine can be bound. Sends nothing to `address`.
+bool is_local_address(const boost::asio::ip::address& address) {
+  const rpc::Endpoint endpoint(address, 0);
+  const rpc::Descriptor socket(
+      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return ::bind(socket.get_value(), endpoint.data(), endpoint.size()) == 0;
+}
+
 bool is_local_host(const std::string& host) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* address = nullptr;
-  if (::getaddrinfo(host.c_str(), "0", &hints, &address) != 0) return false;
-  const int descriptor = ::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool is_local = ::bind(descriptor, address->ai_addr, address->ai_addrlen) == 0;
-  ::close(descriptor);
-  ::freeaddrinfo(address);
-  return is_local;
+  const Result<rpc::IpAddresses> addresses = rpc::resolve_host(host);
+  return addresses.ok() && std::ranges::any_of(*addresses, is_local_address);
+}
+
+bool is_called_by_nodes(const NodeConfig& node) {
+  return node.role != Role::kGateway && node.role != Role::kController &&
+         node.role != Role::kBuilder;
 }
 
 bool is_loopback_or_wildcard(const std::string& host) {
@@ -56,8 +62,8 @@ Status check_multi_machine_layout(const ClusterConfig& cluster, bool has_shared_
     // A gateway neither uses the store nor is called by other nodes.
     if (node.role == Role::kGateway) continue;
     hosts.insert(node.get_host());
-    const bool is_called = node.role != Role::kController && node.role != Role::kBuilder;
-    if (is_called && is_loopback_or_wildcard(node.get_host())) unreachable_node = &node;
+    if (is_called_by_nodes(node) && is_loopback_or_wildcard(node.get_host()))
+      unreachable_node = &node;
   }
   if ((has_shared_store && unreachable_node == nullptr) || hosts.size() < 2 ||
       std::ranges::all_of(hosts, is_local_host)) {
@@ -73,6 +79,31 @@ Status check_multi_machine_layout(const ClusterConfig& cluster, bool has_shared_
                     "other machines cannot reach node {} at address={}: give its own host, and set "
                     "node.listen_address to listen elsewhere",
                     unreachable_node->name, unreachable_node->address);
+}
+
+Status check_listen_address(const ClusterConfig& cluster, const NodeConfig& node) {
+  // Without that setting, a node binds its own address, which therefore locates its machine.
+  const auto binds_own_address = [](const NodeConfig& candidate) {
+    return candidate.settings.node_listen_address.empty();
+  };
+  if (!is_called_by_nodes(node) || !binds_own_address(node) ||
+      is_loopback_or_wildcard(node.get_host())) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const rpc::IpAddresses addresses, rpc::wait_for_host(node.get_host()));
+  if (!std::ranges::all_of(addresses, &boost::asio::ip::address::is_loopback)) return {};
+  std::set<std::string> checked_hosts = {node.get_host()};
+  for (const NodeConfig& peer : cluster.nodes) {
+    if (!binds_own_address(peer) || !checked_hosts.insert(peer.get_host()).second) continue;
+    const Result<rpc::IpAddresses> peer_addresses = rpc::resolve_host(peer.get_host());
+    if (!peer_addresses.ok() || std::ranges::any_of(*peer_addresses, is_local_address)) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "host={} of node {} resolves to the loopback address {} here, so node {} on "
+                      "another machine could not reach it: remove that entry from /etc/hosts, or "
+                      "set node.listen_address to 0.0.0.0",
+                      node.get_host(), node.name, addresses[0].to_string(), peer.name);
+  }
+  return {};
 }
 
 Status check_data_directory(const NodeConfig& node) {

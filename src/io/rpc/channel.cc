@@ -40,7 +40,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
                                               "request size={} exceeds the limit", size));
       });
     }
-    if (!connection_ || connection_->is_draining()) open_connection(method_name);
+    if (!connection_) connection_ = open_connection(std::string(method_name));
     call.connection = connection_;
     calls_.emplace(call_id, std::move(call));
     connection_->send_frame(frame);
@@ -59,7 +59,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
 
   void close() {
     is_closed_ = true;
-    connection_ = nullptr;
+    connection_ = replacement_ = nullptr;
     timeout_timer_.cancel();
     std::exchange(calls_, {}).clear();
   }
@@ -69,8 +69,8 @@ class Channel::State : public std::enable_shared_from_this<State> {
   std::atomic<std::uint64_t> next_call_id = 1;
 
  private:
-  // Shared by connection_ and the pending calls. The connection itself can outlive them in a posted
-  // task, which must not reach this channel's handlers.
+  // Shared by connection_ or replacement_, and the pending calls. The connection itself can outlive
+  // them in a posted task, which must not reach this channel's handlers.
   struct ConnectionOwner {
     ConnectionOwner(EventLoop& loop, const Credentials& credentials)
         : connection(std::make_shared<Connection>(loop, credentials)) {}
@@ -80,27 +80,37 @@ class Channel::State : public std::enable_shared_from_this<State> {
   };
 
   // A callback may destroy the channel, so every event handler holds a reference.
-  void open_connection(std::string_view method_name) {
+  std::shared_ptr<Connection> open_connection(const std::string& method_name) {
     const auto owner = std::make_shared<ConnectionOwner>(loop, credentials_);
     Connection* const connection = owner->connection.get();
-    connection_ = std::shared_ptr<Connection>(owner, connection);
-    connection_->start_client(
-        address, server_name_, method_name,
-        [this](const FrameHeader& header, std::string_view payload) {
-          if (header.code == 0) return shared_from_this()->finish_call(header.call_id, payload);
-          const Status error(static_cast<StatusCode>(header.code), std::string(payload));
-          if (absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error)) {
-            log_unreachable_peer(address, payload);
-          }
-          shared_from_this()->finish_call(header.call_id, error);
-        },
-        [this, connection](const std::string& reason) {
-          if (connection_.get() == connection) connection_ = nullptr;
-          log_unreachable_peer(address, reason);
-          shared_from_this()->fail_calls(
-              [&](const PendingCall& call) { return call.connection.get() == connection; },
-              make_error(StatusCode::kUnavailable, "address={}: {}", address, reason));
-        });
+    const auto on_frame = [this](const FrameHeader& header, std::string_view payload) {
+      if (header.code == 0) return shared_from_this()->finish_call(header.call_id, payload);
+      const Status error(static_cast<StatusCode>(header.code), std::string(payload));
+      if (absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error)) {
+        log_unreachable_peer(address, payload);
+      }
+      shared_from_this()->finish_call(header.call_id, error);
+    };
+    const auto on_failure = [this, connection](const std::string& reason) {
+      if (replacement_.get() == connection) replacement_ = nullptr;
+      if (connection_.get() == connection) connection_ = std::exchange(replacement_, nullptr);
+      log_unreachable_peer(address, reason);
+      shared_from_this()->fail_calls(
+          [&](const PendingCall& call) { return call.connection.get() == connection; },
+          make_error(StatusCode::kUnavailable, "address={}: {}", address, reason));
+    };
+    const auto on_established = [this, connection] {
+      if (replacement_.get() != connection) return;
+      connection_->start_draining();
+      connection_ = std::exchange(replacement_, nullptr);
+    };
+    const auto on_unlisted = [this, connection, method_name] {
+      if (connection_.get() == connection && !replacement_)
+        replacement_ = open_connection(method_name);
+    };
+    connection->start_client(address, server_name_, method_name,
+                             {on_frame, on_failure, on_established, on_unlisted});
+    return {owner, connection};
   }
 
   void finish_call(std::uint64_t call_id, Result<std::string_view> result) {
@@ -146,6 +156,9 @@ class Channel::State : public std::enable_shared_from_this<State> {
   const std::string server_name_;
   Credentials credentials_;
   std::shared_ptr<Connection> connection_;
+  // To the host's current addresses, if they do not include that of connection_. It takes over only
+  // once it is established, because a lookup may be incomplete, or precede the move of its node.
+  std::shared_ptr<Connection> replacement_;
   CallMap calls_;
   Timer timeout_timer_;
   Deadline timer_deadline_ = Deadline::max();

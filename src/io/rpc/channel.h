@@ -13,8 +13,8 @@
 namespace kestrel::rpc {
 
 // One multiplexed connection to "host:port". It connects on demand and never retries a call.
-// If the host stops listing the connection's IP address, new calls use a new connection, and the
-// pending ones finish on the old one unless that stays silent for seconds.
+// If the host stops listing the connection's IP address, new calls use a new connection once that
+// is established, and the pending ones finish on the old one unless that stays silent for seconds.
 // The server's role is checked for the first method, so use a channel for one service only.
 // Thread-safe; calls made on the loop's thread avoid a thread switch.
 class Channel {
@@ -65,7 +65,7 @@ class Channel {
   // If the host has another IP address, fails the pending calls, and sends later ones there. Must
   // run on the loop's thread.
   void skip_address(const std::string& reason);
-  // Fails the calls that wait at an IP address that the host no longer lists. Must run on the
+  // Fails the calls that wait at an IP address that another has replaced. Must run on the
   // loop's thread.
   void fail_draining_calls();
 

@@ -1,5 +1,6 @@
 #include "io/rpc/connection.h"
 
+#include <fmt/ranges.h>
 #include <netinet/tcp.h>
 
 #include <boost/asio/ssl/context.hpp>
@@ -19,8 +20,6 @@ constexpr auto kSlowLookupThreshold = std::chrono::seconds(1);
 constexpr auto kSetupTimeout = std::chrono::milliseconds(2500);
 // For the TCP handshake with each address of a host but the last.
 constexpr auto kAddressTimeout = std::chrono::milliseconds(300);
-// A connection to a host's former address would otherwise last while some process there accepts it.
-constexpr auto kLookupInterval = std::chrono::seconds(3);
 // The kernel of a hung process keeps its connections open.
 constexpr auto kResponseTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxMessageBytes;
@@ -48,13 +47,11 @@ Connection::Connection(EventLoop& loop, Credentials credentials, Descriptor sock
       setup_timer_(loop) {}
 
 void Connection::start_client(const std::string& address, std::string server_name,
-                              std::string_view method_name, FrameHandler on_frame,
-                              FailureHandler on_failure) {
+                              std::string_view method_name, Handlers handlers) {
   address_ = address;
   server_name_ = std::move(server_name);
   served_method_name_ = method_name;
-  on_frame_ = std::move(on_frame);
-  on_failure_ = std::move(on_failure);
+  handlers_ = std::move(handlers);
   stream_.attach_listener(get_loop(), weak_from_this());
   const Result<Address> parsed = parse_address(address);
   if (!parsed.ok()) return post_failure(get_message(parsed.status()));
@@ -64,7 +61,7 @@ void Connection::start_client(const std::string& address, std::string server_nam
 }
 
 void Connection::look_up_host(const Address& address) {
-  lookup_timer_.schedule(make_deadline(kLookupInterval),
+  lookup_timer_.schedule(make_deadline(kHostRefreshInterval),
                          [this, address] { look_up_host(address); });
   lookup_.emplace(address.host, [&loop = get_loop(), weak_self = weak_from_this(),
                                  port = address.port](const Result<IpAddresses>& addresses) {
@@ -76,8 +73,7 @@ void Connection::look_up_host(const Address& address) {
 }
 
 void Connection::start_server(FrameHandler on_frame, FailureHandler on_failure) {
-  on_frame_ = std::move(on_frame);
-  on_failure_ = std::move(on_failure);
+  handlers_ = {std::move(on_frame), std::move(on_failure)};
   start_setup_timer();
   stream_.attach_listener(get_loop(), weak_from_this());
 }
@@ -87,17 +83,15 @@ void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uin
   if (!addresses.ok()) return handle_failure(get_message(addresses.status()));
   has_several_addresses_ = addresses->size() > 1;
   if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
-  if (!stream_.is_connecting()) {
-    is_draining_ = true;
-    return restart_drain_timer();
-  }
+  if (!stream_.is_connecting()) return handlers_.on_unlisted();
   used_addresses_ = *addresses;
   start_setup_timer();
   stream_.start_connecting(order_addresses(address_, *addresses), port);
   if (has_several_addresses_) schedule_address_timeout();
 }
 
-void Connection::restart_drain_timer() {
+void Connection::start_draining() {
+  is_draining_ = true;
   drain_timer_.schedule(make_deadline(kResponseTimeout), [this] {
     shared_from_this()->handle_failure("the host's IP address has changed");
   });
@@ -136,6 +130,7 @@ void Connection::handle_established() {
   }
   has_address_failed_ = false;
   record_outcome();
+  handlers_.on_established();
 }
 
 void Connection::record_outcome() const {
@@ -194,10 +189,10 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
 
 void Connection::handle_input(std::size_t byte_count) {
   unanswered_send_time_.reset();
-  if (is_draining_) restart_drain_timer();
+  if (is_draining_) start_draining();  // Restarts the timer.
   const Status status =
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
-        if (!is_closed_) on_frame_(header, payload);
+        if (!is_closed_) handlers_.on_frame(header, payload);
       });
   if (decoder_.get_partial_call_id() != 0) progress_time_ = Clock::now();
   if (!status.ok()) handle_failure(get_message(status));
@@ -239,7 +234,15 @@ bool Connection::abort_handshake() {
 void Connection::handle_failure(const std::string& reason) {
   if (is_closed_) return;
   close();
-  on_failure_(reason);
+  handlers_.on_failure(describe_failure(reason));
+}
+
+// Adds what a host name resolved to, which may differ between machines.
+std::string Connection::describe_failure(const std::string& reason) const {
+  std::vector<std::string> texts;
+  for (const auto& ip_address : used_addresses_) texts.push_back(ip_address.to_string());
+  if (texts.empty() || parse_address(address_)->host == texts[0]) return reason;
+  return fmt::format("{} (ip={})", reason, fmt::join(texts, ", "));
 }
 
 void Connection::post_failure(std::string reason) {

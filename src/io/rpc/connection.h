@@ -19,6 +19,15 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
  public:
   using FailureHandler = std::function<void(const std::string& reason)>;
 
+  struct Handlers {
+    FrameHandler on_frame;
+    FailureHandler on_failure;
+    // The client has accepted its peer.
+    std::function<void()> on_established = {};
+    // A lookup of the client's host does not list its IP address. Repeats with each lookup.
+    std::function<void()> on_unlisted = {};
+  };
+
   // A client.
   Connection(EventLoop& loop, Credentials credentials);
   // The server's side of an accepted socket.
@@ -29,7 +38,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // the peer's certificate is revoked or its feature level is too low. It also fails unless the
   // peer has `server_name`, if that is not empty.
   void start_client(const std::string& address, std::string server_name,
-                    std::string_view method_name, FrameHandler on_frame, FailureHandler on_failure);
+                    std::string_view method_name, Handlers handlers);
   void start_server(FrameHandler on_frame, FailureHandler on_failure);
 
   // Fails the connection if the peer has left too many bytes unread.
@@ -41,8 +50,9 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void skip_address(const std::string& reason);
   // Calls skip_address if the peer has not answered for seconds.
   void skip_unresponsive_address();
-  // True once the client's host no longer lists its IP address. Send new frames elsewhere. The
-  // connection still receives responses, and fails when none has arrived for seconds.
+  // Send new frames elsewhere after this. The connection still receives responses, and fails when
+  // none has arrived for seconds.
+  void start_draining();
   bool is_draining() const { return is_draining_; }
   // Returns when a part of an incomplete frame last arrived, if its call ID is at most
   // `max_call_id`.
@@ -66,11 +76,11 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // Moves to the next address whenever the current one stays silent.
   void schedule_address_timeout();
   void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
-  void restart_drain_timer();
   bool is_client() const { return !served_method_name_.empty(); }
   Status check_server();
   void record_outcome() const;
   void start_setup_timer();
+  std::string describe_failure(const std::string& reason) const;
   void post_failure(std::string reason);
 
   void handle_established() override;
@@ -100,8 +110,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   Timer lookup_timer_{loop_};
   Timer address_timer_{loop_};
   Timer drain_timer_{loop_};
-  FrameHandler on_frame_;
-  FailureHandler on_failure_;
+  Handlers handlers_;
   FrameDecoder decoder_;
   Clock::time_point progress_time_;
   bool is_draining_ = false;

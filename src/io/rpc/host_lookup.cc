@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include <algorithm>
 #include <condition_variable>
 #include <list>
 #include <map>
@@ -41,21 +42,6 @@ HostCache& get_cache() {
   return *cache;
 }
 
-// Blocks. Returns kNotFound if the name does not exist, and kUnavailable for other failures.
-Result<IpAddresses> resolve_host(const std::string& host) {
-  asio::io_context context;
-  boost::system::error_code error;
-  IpAddresses addresses;
-  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(
-           host, "0", asio::ip::resolver_base::numeric_service, error)) {
-    addresses.push_back(entry.endpoint().address());
-  }
-  if (!addresses.empty()) return addresses;
-  return make_error(
-      error == asio::error::host_not_found ? StatusCode::kNotFound : StatusCode::kUnavailable,
-      "cannot resolve host={}: {}", host, error.message());
-}
-
 void refresh_host(const std::string& host) {
   const Result<IpAddresses> result = resolve_host(host);
   const std::lock_guard lock(get_cache().mutex);
@@ -69,13 +55,26 @@ void refresh_host(const std::string& host) {
 
 }  // namespace
 
-Result<Endpoint> resolve_listen_address(const std::string& address) {
-  ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+Result<IpAddresses> resolve_host(const std::string& host) {
+  asio::io_context context;
+  boost::system::error_code error;
+  IpAddresses addresses;
+  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(
+           host, "0", asio::ip::resolver_base::numeric_service, error)) {
+    const asio::ip::address address = entry.endpoint().address();
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  if (!addresses.empty()) return addresses;
+  return make_error(
+      error == asio::error::host_not_found ? StatusCode::kNotFound : StatusCode::kUnavailable,
+      "cannot resolve host={}: {}", host, error.message());
+}
+
+Result<IpAddresses> wait_for_host(const std::string& host) {
   for (;; std::this_thread::sleep_for(kMinLookupInterval)) {
-    const Result<IpAddresses> addresses = resolve_host(parsed.host);
-    if (addresses.ok()) return Endpoint(addresses->front(), parsed.port);
-    if (absl::IsNotFound(addresses.status())) return addresses.status();
-    log_unreachable_peer(address, get_message(addresses.status()));
+    Result<IpAddresses> addresses = resolve_host(host);
+    if (!absl::IsUnavailable(addresses.status())) return addresses;
+    log_repeated_warning(get_message(addresses.status()));
   }
 }
 

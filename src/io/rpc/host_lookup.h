@@ -6,6 +6,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include <chrono>
 #include <functional>
 #include <string>
 #include <vector>
@@ -15,15 +16,22 @@
 namespace kestrel::rpc {
 
 using Endpoint = boost::asio::ip::tcp::endpoint;
-// Not empty.
+// Not empty, and without duplicates.
 using IpAddresses = std::vector<boost::asio::ip::address>;
 
-// Resolves "host:port". Blocks until a name server answers. Returns kNotFound for an unknown name.
-Result<Endpoint> resolve_listen_address(const std::string& address);
+// Blocks, and bypasses the cache. Returns kNotFound if the name does not exist, and kUnavailable
+// for other failures. The answer may lack the IPv4 or the IPv6 addresses, if one of two queries
+// failed.
+Result<IpAddresses> resolve_host(const std::string& host);
+// Likewise, but repeats the lookup until a name server answers.
+Result<IpAddresses> wait_for_host(const std::string& host);
 
 // Fills the cache for the hosts of "host:port" addresses, so that short timeouts need not cover
 // their lookups. Blocks until a majority is resolved or every lookup has ended.
 void resolve_majority(const std::vector<std::string>& addresses);
+
+// How often connections and listening sockets look for new addresses of their host.
+inline constexpr std::chrono::seconds kHostRefreshInterval(3);
 
 class HostLookup {
  public:

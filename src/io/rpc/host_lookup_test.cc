@@ -187,6 +187,42 @@ TEST_F(HostLookupTest, OpenConnectionFollowsAChangedAddress) {
   EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
 }
 
+TEST_F(HostLookupTest, ConnectionIsKeptUntilItsReplacementIsEstablished) {
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  ASSERT_EQ(start_call(channel).get(), "127.0.0.1");
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  const int lookup_count = get_dns().count_lookups(host);
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_EQ(start_call(channel).get(), "127.0.0.1");
+    return HasFailure() || get_dns().count_lookups(host) > lookup_count + 1;
+  }));
+  ASSERT_OK(start_server("127.0.0.2", port));
+  EXPECT_TRUE(wait_until([&] { return start_call(channel).get() == "127.0.0.2"; }));
+}
+
+TEST_F(HostLookupTest, FailureNamesTheResolvedAddress) {
+  get_dns().set_record(host, {.address = "127.0.1.1"});
+  EXPECT_THAT(get_message(call_host(host).status()), testing::HasSubstr("(ip=127.0.1.1)"));
+}
+
+TEST_F(HostLookupTest, ServerListensOnEveryAddress) {
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.3"});
+  ASSERT_OK(start_server(host, port));
+  for (const char* ip_address : {"127.0.0.2", "127.0.0.3"})
+    EXPECT_EQ(call_host(ip_address).value_or(Text()).value(), host);
+}
+
+TEST_F(HostLookupTest, ServerSkipsDuplicateAndForeignAddressesButNotOccupiedOnes) {
+  for (const char* first_address : {"127.0.0.2", "192.0.2.1", "fe80::1"}) {
+    get_dns().set_record(host, {.address = first_address, .second_address = "127.0.0.2"});
+    EXPECT_OK(start_server(host, 0)) << first_address;
+  }
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.1"});
+  EXPECT_THAT(get_message(start_server(host, port).status()), testing::HasSubstr("ip=127.0.0.1"));
+  get_dns().set_record(host, {.address = "192.0.2.1"});
+  EXPECT_THAT(get_message(start_server(host, 0).status()), testing::HasSubstr("ip=192.0.2.1"));
+}
+
 TEST_F(HostLookupTest, CallsInFlightOutlastAChangedAddressUntilItIsSilent) {
   std::vector<std::function<void()>> deferred_replies;  // Used on the loop's thread.
   Server old_server({&loop}, credentials);

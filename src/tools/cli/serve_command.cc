@@ -5,6 +5,7 @@
 
 #include "base/version.h"
 #include "cluster/config/host_sharing.h"
+#include "cluster/config/machine_checks.h"
 #include "cluster/config/node_context.h"
 #include "cluster/log_client/log_client.h"
 #include "roles/builder/builder.h"
@@ -79,6 +80,8 @@ Status serve_node(const ServeOptions& options) {
   }
   ProbeServer probe_server(context);
   if (!node.settings.node_probe_address.empty()) RETURN_IF_ERROR(probe_server.start_serving());
+  // After the probe server starts, because this waits for a name server.
+  RETURN_IF_ERROR(config::check_listen_address(context.cluster, node));
   // Detached, because a fatal error must end the process even while the store hangs.
   if (context.store) std::thread(check_store_periodically, context).detach();
   return run_role(context);
