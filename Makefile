@@ -83,7 +83,8 @@ lint: lint-style lint-types lint-tidy
 
 lint-style: test-tools
 	$(STAGE) sh -ec 'clang-format --dry-run --Werror $(CXX_FILES); \
-	    python scripts/check_layers.py src; ruff format --check .; ruff check .'
+	    python scripts/check_layers.py src; ruff format --check .; ruff check .; \
+	    python tests/simulation/check_mutants.py --dry-run'
 
 lint-types: test-tools
 	$(STAGE) mypy

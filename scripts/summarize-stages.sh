@@ -10,6 +10,7 @@ touch $directory/summary
 "$@"
 status=$?
 for name in $(awk '$1 == "FAILED" { print $2 }' $directory/summary); do
+  ((status != 0)) || status=1 # After `make --ignore-errors`.
   printf '\nThe end of %s:\n' "$directory/$name.log"
   tail --lines=60 "$directory/$name.log"
 done

@@ -42,11 +42,17 @@ def replace_output(command: list[str], output_path: Path) -> list[str]:
     return [*command[: index + 1], str(output_path), *command[index + 2 :]]
 
 
+def list_mismatches(mutants: dict[str, dict[str, str]]) -> list[str]:
+    return [
+        f"{name}: {mutant['file']} must contain {mutant['original']!r} exactly once"
+        for name, mutant in mutants.items()
+        if (REPOSITORY / mutant["file"]).read_text().count(mutant["original"]) != 1
+    ]
+
+
 def build_mutant(mutant: dict[str, str], target: str, directory: Path) -> Path:
     original_path = REPOSITORY / mutant["file"]
     source = original_path.read_text()
-    if source.count(mutant["original"]) != 1:
-        raise ValueError(f"{mutant['file']} must contain {mutant['original']!r} exactly once")
     source_path, object_path, program = (directory / f"mutant{end}" for end in (".cc", ".o", ""))
     source_path.write_text(source.replace(mutant["original"], mutant["replacement"]))
 
@@ -109,7 +115,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(mutants), help="default: all mutants")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--dry-run", action="store_true", help="only match the mutants' lines")
     arguments = parser.parse_args()
+    if mismatches := list_mismatches({name: mutants[name] for name in arguments.names}):
+        sys.exit("\n".join(mismatches))
+    if arguments.dry_run:
+        return 0
     recorded = json.loads(DETECTIONS_PATH.read_text())
     # Seeds go stale when the simulated code changes, so their searches start first.
     names = sorted(arguments.names, key=lambda name: mutants[name]["detector"] in TEST_TARGETS)
