@@ -1,0 +1,4 @@
+kestrel_add_library(cell_measurement DEPENDS kestrel_box_cells kestrel_dataset)
+
+add_executable(cell_benchmark main.cc)
+target_link_libraries(cell_benchmark PRIVATE kestrel_cell_measurement CLI11::CLI11)

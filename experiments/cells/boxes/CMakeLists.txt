@@ -1,0 +1,2 @@
+kestrel_add_library(box_cells DEPENDS kestrel_cone_cells)
+target_compile_options(kestrel_box_cells PRIVATE -O3)

@@ -1,0 +1,171 @@
+#include "cells/cones/cell_layout.h"
+
+#include "base/parallel.h"
+#include "cells/nodes/vector_math.h"
+#include "index/cold/format/arrays.h"
+#include "index/simd/nearest_columns.h"
+
+namespace kestrel::cells {
+namespace {
+
+using Cells = std::vector<graph::Cluster>;
+
+// Regions only bound the work of k-means.
+constexpr std::size_t kCellsPerRegion = 32;
+
+// Returns the non-empty clusters of about `cluster_size` members.
+Cells split_members(std::span<const simd::Int8Vector> vectors,
+                    std::span<const std::uint32_t> members, std::size_t cluster_size,
+                    std::size_t thread_count) {
+  constexpr std::size_t kIterationCount = 6;
+  if (members.empty()) return {};
+  const std::size_t leader_count = std::clamp<std::size_t>(
+      (members.size() + cluster_size / 2) / cluster_size, 1, simd::kMaxColumnCount);
+  Cells clusters = graph::split_cluster(vectors, members,
+                                        {.leader_count = leader_count,
+                                         .iteration_count = kIterationCount,
+                                         .thread_count = thread_count});
+  std::erase_if(clusters, [](const graph::Cluster& cluster) { return cluster.empty(); });
+  return clusters;
+}
+
+Cells split_into_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
+                       const LayoutOptions& options) {
+  const Cells regions = split_members(set.vectors, nodes, options.nodes_per_cell * kCellsPerRegion,
+                                      options.thread_count);
+  std::vector<Cells> cells_by_region(regions.size());
+  run_in_parallel(options.thread_count, regions.size(), 1, [&](auto index, auto, auto) {
+    cells_by_region[index] = split_members(set.vectors, regions[index], options.nodes_per_cell, 1);
+  });
+  Cells cells;
+  for (Cells& part : cells_by_region) std::ranges::move(part, std::back_inserter(cells));
+  return cells;
+}
+
+std::vector<simd::Int8Vector> compute_directions(const NodeSet& set, const Cells& cells,
+                                                 std::size_t thread_count) {
+  std::vector<simd::Int8Vector> directions(cells.size());
+  run_in_parallel(thread_count, cells.size(), 1, [&](auto cell, auto, auto) {
+    directions[cell] = encode_direction(compute_mean(set, cells[cell]));
+  });
+  return directions;
+}
+
+Cells split_directions(std::span<const simd::Int8Vector> directions, std::size_t cluster_size,
+                       std::size_t thread_count) {
+  return split_members(directions, graph::make_full_cluster(directions.size()), cluster_size,
+                       thread_count);
+}
+
+// One round of k-means, in which a node chooses among the cells nearest to its group.
+Cells refine_cells(const NodeSet& set, const Cells& cells, const LayoutOptions& options) {
+  constexpr std::size_t kCandidateCount = 768;
+  const auto directions = compute_directions(set, cells, options.thread_count);
+  const Cells groups = split_directions(directions, kCellsPerRegion, options.thread_count);
+  Cells targets_by_cell(cells.size());
+  run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
+    std::vector<float> cosines(cells.size());
+    simd::compute_cosines(simd::widen_to_query(graph::compute_centroid(directions, groups[group])),
+                          directions.data(), kDimension, cells.size(), cosines.data());
+    for (const std::uint32_t cell : groups[group]) cosines[cell] += 2;
+    graph::Cluster candidates = graph::make_full_cluster(cells.size());
+    const std::size_t count = std::min(kCandidateCount, cells.size());
+    std::ranges::nth_element(candidates, candidates.begin() + count - 1, std::greater(),
+                             [&](std::uint32_t cell) { return std::pair(cosines[cell], cell); });
+    candidates.resize(count);
+    const auto columns = graph::gather_vectors(directions, candidates);
+    graph::Cluster nodes;
+    for (const std::uint32_t cell : groups[group])
+      std::ranges::copy(cells[cell], std::back_inserter(nodes));
+    std::vector<simd::NearestColumns> nearest(nodes.size());
+    simd::find_nearest_columns(graph::gather_vectors(set.vectors, nodes), columns, nearest.data());
+    auto next_result = nearest.begin();
+    for (const std::uint32_t cell : groups[group]) {
+      for (std::size_t rank = 0; rank < cells[cell].size(); ++rank)
+        targets_by_cell[cell].push_back(candidates[next_result++->get_column(0)]);
+    }
+  });
+  Cells refined(cells.size());
+  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
+    for (std::size_t rank = 0; rank < cells[cell].size(); ++rank)
+      refined[targets_by_cell[cell][rank]].push_back(cells[cell][rank]);
+  }
+  std::erase_if(refined, [](const graph::Cluster& cell) { return cell.empty(); });
+  return refined;
+}
+
+void add_groups(const NodeSet& set, Cells cells, const LayoutOptions& options, bool holds_outliers,
+                std::vector<CellGroup>& groups) {
+  for (const graph::Cluster& members :
+       split_directions(compute_directions(set, cells, options.thread_count),
+                        options.cells_per_group, options.thread_count)) {
+    CellGroup& group = groups.emplace_back(CellGroup{.holds_outliers = holds_outliers});
+    for (const std::uint32_t cell : members) group.cells.push_back(std::move(cells[cell]));
+  }
+}
+
+// Removes and returns the nodes that are much farther from their cell's or their group's mean than
+// is usual in that group.
+graph::Cluster extract_outliers(const NodeSet& set, std::vector<CellGroup>& groups,
+                                std::size_t thread_count) {
+  constexpr float kMinRatio = 1.5F;
+  constexpr double kMaxShare = 0.005;
+  std::vector<float> ratios(set.size());
+  run_in_parallel(thread_count, groups.size(), 1, [&](auto group, auto, auto) {
+    graph::Cluster nodes;
+    for (const graph::Cluster& cell : groups[group].cells)
+      std::ranges::copy(cell, std::back_inserter(nodes));
+    const Vector group_mean = compute_mean(set, nodes);
+    Eigen::ArrayX2f squared_distances(nodes.size(), 2);
+    Eigen::Index rank = 0;
+    for (const graph::Cluster& cell : groups[group].cells) {
+      const Vector cell_mean = compute_mean(set, cell);
+      for (const std::uint32_t node : cell) {
+        const Column vector = view_column(set.decode_node(node));
+        squared_distances.row(rank++) << (vector - view_column(cell_mean)).squaredNorm(),
+            (vector - view_column(group_mean)).squaredNorm();
+      }
+    }
+    const Eigen::Array2f means = squared_distances.colwise().mean().max(1e-4F);
+    for (rank = 0; rank < squared_distances.rows(); ++rank)
+      ratios[nodes[rank]] = std::sqrt((squared_distances.row(rank) / means.transpose()).maxCoeff());
+  });
+  std::vector<float> reordered_ratios = ratios;
+  const float max_ratio = std::max(kMinRatio, cold::find_quantile(reordered_ratios, 1 - kMaxShare));
+  graph::Cluster outliers;
+  for (CellGroup& group : groups) {
+    for (graph::Cluster& cell : group.cells) {
+      const auto is_outlier = [&](std::uint32_t node) { return ratios[node] > max_ratio; };
+      std::ranges::copy_if(cell, std::back_inserter(outliers), is_outlier);
+      std::erase_if(cell, is_outlier);
+    }
+    std::erase_if(group.cells, [](const graph::Cluster& cell) { return cell.empty(); });
+  }
+  std::erase_if(groups, [](const CellGroup& group) { return group.cells.empty(); });
+  return outliers;
+}
+
+}  // namespace
+
+Vector compute_mean(const NodeSet& set, std::span<const std::uint32_t> nodes) {
+  Column sum = Column::Zero();
+  for (const std::uint32_t node : nodes) sum += view_column(set.decode_node(node));
+  return convert_to_vector(sum / nodes.size());
+}
+
+std::vector<CellGroup> arrange_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
+                                     const LayoutOptions& options) {
+  if (nodes.empty()) return {};
+  Cells cells = split_into_cells(set, nodes, options);
+  for (std::size_t round = 0; round < options.refinement_count; ++round)
+    cells = refine_cells(set, cells, options);
+  std::vector<CellGroup> groups;
+  add_groups(set, std::move(cells), options, false, groups);
+  if (options.separates_outliers) {
+    const graph::Cluster outliers = extract_outliers(set, groups, options.thread_count);
+    add_groups(set, split_into_cells(set, outliers, options), options, true, groups);
+  }
+  return groups;
+}
+
+}  // namespace kestrel::cells

@@ -1,0 +1,32 @@
+// Divides nodes into k-means cells, and cells into groups. Deterministic.
+#pragma once
+
+#include "cells/nodes/node_set.h"
+#include "index/graph/clustering.h"
+
+namespace kestrel::cells {
+
+// journal/cell-design.md has the effect of each option.
+struct LayoutOptions {
+  std::size_t nodes_per_cell = 200;
+  std::size_t cells_per_group = 20;  // More if there would be over 1,024 groups.
+  // Rounds in which nodes move to the nearest cell of any nearby group.
+  std::size_t refinement_count = 2;
+  // Moves the nodes that lie far from their cell into groups of their own.
+  bool separates_outliers = true;
+  std::size_t thread_count = 1;
+};
+
+struct CellGroup {
+  std::vector<graph::Cluster> cells;  // None is empty.
+  bool holds_outliers = false;
+};
+
+// Returns groups that hold each of `nodes` once.
+std::vector<CellGroup> arrange_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
+                                     const LayoutOptions& options);
+
+// Returns the mean of the nodes' unit vectors, in the basis of simd::rotate_vector.
+Vector compute_mean(const NodeSet& set, std::span<const std::uint32_t> nodes);
+
+}  // namespace kestrel::cells

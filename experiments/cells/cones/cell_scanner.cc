@@ -1,0 +1,128 @@
+#include "cells/cones/cell_scanner.h"
+
+namespace kestrel::cells {
+
+Vector decode_query(const simd::Int16Query& query) {
+  Vector vector;
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    vector[axis] = query.components[axis] * query.inverse_norm;
+  return vector;
+}
+
+CellScanner::CellScanner(const ConeData& data, NodeScorer& scorer)
+    : data_(data),
+      scorer_(scorer),
+      filter_(scorer.get_query().filter),
+      skips_codes_(filter_.selectivity < 0.03F),
+      query_(decode_query(scorer.get_quantized_query())) {}
+
+void CellScanner::prepare_extent(QueuedExtent queued, SignTest& test) {
+  const Extent& extent = data_.extents[queued.extent];
+  const Balls& balls = scorer_.get_balls();
+  const auto is_excluded = [&](const Ball& ball) {
+    return queued.cell.squared_distance > get_center_limit(queued.base_distance, ball, kCellStage);
+  };
+  const Ball* first_ball = std::ranges::find_if_not(balls, is_excluded);
+  test.tile_mask = 0;
+  if (first_ball == balls.end()) return;
+  const std::size_t ball_count = is_excluded(balls.end()[-1]) ? 1 : balls.end() - first_ball;
+  kernels_.prepare_test(data_.get_offset(query_, queued.cell.index, queued.cell.squared_distance),
+                        extent, (extent.node_count + kTileSize - 1) / kTileSize, first_ball,
+                        ball_count, test);
+  const std::uint16_t* values =
+      (filter_.visible_owners.empty() ? data_.slot_attributes : data_.slot_owners).data();
+  std::size_t scanned_count = 0;
+  for (std::uint32_t mask = test.tile_mask; mask != 0; mask &= mask - 1, ++scanned_count) {
+    const std::size_t tile = extent.first_tile + std::countr_zero(mask);
+    if (skips_codes_) {
+      __builtin_prefetch(values + tile * kTileSize);
+    } else {
+      __builtin_prefetch(data_.tiles[tile].bytes[0]);
+      __builtin_prefetch(data_.tiles[tile].bytes[4]);
+    }
+  }
+  WorkCounts& counts = scorer_.get_counts();
+  counts.code_count += scanned_count * kTileSize;
+  counts.byte_count += sizeof(Extent) + scanned_count * (skips_codes_ ? kTileSize * sizeof(*values)
+                                                                      : sizeof(SignTile));
+  if (extent.next_extent != 0) {
+    __builtin_prefetch(&data_.extents[extent.next_extent]);
+    queued.extent = extent.next_extent;
+    queue_.push_back(queued);
+  }
+}
+
+void CellScanner::scan_extent(const Extent& extent, const SignTest& test) {
+  if (test.tile_mask == 0) return;
+  if (matches_.size() <= match_count_ + kMaxExtentTileCount)
+    matches_.resize(2 * match_count_ + 4 * kMaxExtentTileCount);
+  TileMatches* const begin = &matches_[match_count_];
+  TileMatches* end = begin;
+  if (!skips_codes_) {
+    end = kernels_.scan_signs(test, data_.tiles.data(), extent.first_tile, begin);
+  } else if (filter_.visible_owners.empty()) {
+    end = kernels_.scan_values(filter_.min_attribute, filter_.max_attribute, test.tile_mask,
+                               data_.slot_attributes.data(), extent.first_tile, begin);
+  } else {
+    for (std::uint32_t mask = test.tile_mask; mask != 0; mask &= mask - 1) {
+      const std::uint32_t tile = extent.first_tile + std::countr_zero(mask);
+      std::uint32_t slot_mask = 0;
+#pragma GCC unroll 16
+      for (std::size_t slot = 0; slot < kTileSize; ++slot)
+        slot_mask |= filter_.visible_owners[data_.slot_owners[tile * kTileSize + slot]] << slot;
+      *end = {tile, slot_mask};
+      end += slot_mask != 0 ? 1 : 0;
+    }
+  }
+  match_count_ += end - begin;
+}
+
+void CellScanner::score_matches() {
+  constexpr std::size_t kPrefetchDistance = 16;
+  const bool tests_owners = !filter_.visible_owners.empty();
+  const bool tests_attributes = filter_.min_attribute > 0 || filter_.max_attribute < UINT16_MAX;
+  nodes_.resize(std::max(nodes_.size(), match_count_ * kTileSize));
+  std::size_t node_count = 0;
+  for (std::size_t index = 0; index < match_count_ + kPrefetchDistance; ++index) {
+    if (index < match_count_) {
+      const std::size_t slot = matches_[index].tile * kTileSize;
+      __builtin_prefetch(&data_.slot_nodes[slot]);
+      if (tests_owners) __builtin_prefetch(&data_.slot_owners[slot]);
+      if (tests_attributes) __builtin_prefetch(&data_.slot_attributes[slot]);
+    }
+    if (index < kPrefetchDistance) continue;
+    const auto [tile, slot_mask] = matches_[index - kPrefetchDistance];
+    for (std::uint32_t mask = slot_mask; mask != 0; mask &= mask - 1) {
+      const std::size_t slot = tile * kTileSize + std::countr_zero(mask);
+      nodes_[node_count] = data_.slot_nodes[slot];
+      bool is_accepted = nodes_[node_count] != kNoNode;
+      if (tests_owners) is_accepted &= filter_.visible_owners[data_.slot_owners[slot]] != 0;
+      if (tests_attributes) {
+        const std::uint16_t value = data_.slot_attributes[slot];
+        is_accepted &= (value >= filter_.min_attribute) & (value <= filter_.max_attribute);
+      }
+      node_count += is_accepted ? 1 : 0;
+    }
+  }
+  scorer_.get_counts().byte_count +=
+      match_count_ * kTileSize * (4 + 2 * tests_owners + 2 * tests_attributes);
+  match_count_ = 0;
+  scorer_.score_nodes(std::span(nodes_).first(node_count));
+}
+
+void CellScanner::scan_batch() {
+  constexpr std::size_t kMaxBatchSize = 512;
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::array<SignTest, kPrefetchDistance> tests;
+  std::size_t prepared_count = 0;
+  for (std::size_t index = 0; index < queue_.size(); ++index) {
+    for (; prepared_count < std::min(queue_.size(), index + tests.size()); ++prepared_count)
+      prepare_extent(queue_[prepared_count], tests[prepared_count % tests.size()]);
+    scan_extent(data_.extents[queue_[index].extent], tests[index % tests.size()]);
+  }
+  queue_.clear();
+  batch_size_ = std::min(2 * batch_size_, kMaxBatchSize);
+  score_matches();
+}
+
+}  // namespace kestrel::cells

@@ -1,0 +1,85 @@
+#include <immintrin.h>
+
+#include "cells/cones/tile_kernel_template.h"
+
+namespace kestrel::cells {
+namespace {
+
+struct Avx2Tiles {
+  static __m256i load_register(const void* address) {
+    return _mm256_loadu_si256(static_cast<const __m256i*>(address));
+  }
+
+  // Returns one bit for each of 16 words, which are 0 or -1.
+  static std::uint32_t collect_words(__m256i words) {
+    return _mm_movemask_epi8(
+        _mm_packs_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1)));
+  }
+
+  static std::uint32_t collect_signs(const float* values) {
+    return _mm256_movemask_ps(_mm256_load_ps(values)) |
+           _mm256_movemask_ps(_mm256_load_ps(values + 8)) << 8;
+  }
+
+  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
+                                   std::uint16_t max_value) {
+    const __m256i words = load_register(values);
+    const __m256i excess = _mm256_subs_epu16(_mm256_set1_epi16(min_value), words) |
+                           _mm256_subs_epu16(words, _mm256_set1_epi16(max_value));
+    return collect_words(_mm256_cmpeq_epi16(excess, _mm256_setzero_si256()));
+  }
+
+  // A register holds two byte rows of a tile, one in each 128-bit lane.
+  class SignMatcher {
+   public:
+    explicit SignMatcher(const SignTest& test) {
+#pragma GCC unroll 4
+      for (int pair = 0; pair < 4; ++pair) {
+        const __m256i weights = _mm256_permute4x64_epi64(
+            _mm256_castsi128_si256(
+                _mm_load_si128(reinterpret_cast<const __m128i*>(test.weights) + pair)),
+            0x50);
+        tables_[pair][0] = tables_[pair][1] = _mm256_setzero_si256();
+#pragma GCC unroll 8
+        for (int bit = 0; bit < 8; ++bit) {
+          __m256i& table = tables_[pair][bit / 4];
+          table = _mm256_add_epi8(
+              table, _mm256_shuffle_epi8(weights, load_register(kNibbleShuffles.rows[bit])));
+        }
+        signs_[pair] = _mm256_shuffle_epi8(
+            _mm256_set1_epi64x(test.signs),
+            _mm256_setr_m128i(_mm_set1_epi8(2 * pair), _mm_set1_epi8(2 * pair + 1)));
+      }
+    }
+
+    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
+      const __m256i sums =
+          _mm256_add_epi16(add_lanes(_mm256_adds_epu8(sum_rows(tile, 0), sum_rows(tile, 2))),
+                           add_lanes(_mm256_adds_epu8(sum_rows(tile, 1), sum_rows(tile, 3))));
+      return collect_words(_mm256_cmpgt_epi16(sums, _mm256_set1_epi16(max_sum))) ^ 0xFFFF;
+    }
+
+   private:
+    static __m256i add_lanes(__m256i bytes) {
+      return _mm256_add_epi16(_mm256_cvtepu8_epi16(_mm256_castsi256_si128(bytes)),
+                              _mm256_cvtepu8_epi16(_mm256_extracti128_si256(bytes, 1)));
+    }
+
+    __m256i sum_rows(const SignTile& tile, int pair) const {
+      const __m256i nibble_mask = _mm256_set1_epi8(15);
+      const __m256i bits = load_register(tile.bytes[2 * pair]) ^ signs_[pair];
+      return _mm256_adds_epu8(
+          _mm256_shuffle_epi8(tables_[pair][0], bits & nibble_mask),
+          _mm256_shuffle_epi8(tables_[pair][1], _mm256_srli_epi16(bits, 4) & nibble_mask));
+    }
+
+    __m256i tables_[4][2];
+    __m256i signs_[4];
+  };
+};
+
+}  // namespace
+
+constinit const TileKernels kAvx2TileKernels = TileKernelTemplate<Avx2Tiles>::make_kernels();
+
+}  // namespace kestrel::cells

@@ -1,0 +1,70 @@
+#include <immintrin.h>
+
+#include "cells/cones/tile_kernel_template.h"
+
+namespace kestrel::cells {
+namespace {
+
+struct Avx512Tiles {
+  static std::uint32_t collect_signs(const float* values) {
+    return _mm512_movepi32_mask(_mm512_load_si512(values));
+  }
+
+  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
+                                   std::uint16_t max_value) {
+    const __m256i words = _mm256_loadu_epi16(values);
+    return _mm256_mask_cmple_epu16_mask(
+        _mm256_cmpge_epu16_mask(words, _mm256_set1_epi16(min_value)), words,
+        _mm256_set1_epi16(max_value));
+  }
+
+  // A register holds four byte rows of a tile, one in each 128-bit lane.
+  class SignMatcher {
+   public:
+    explicit SignMatcher(const SignTest& test) {
+#pragma GCC unroll 2
+      for (int half = 0; half < 2; ++half) {
+        const __m512i rows = _mm512_add_epi64(_mm512_setr_epi64(0, 0, 1, 1, 2, 2, 3, 3),
+                                              _mm512_set1_epi64(4 * half));
+        const __m512i weights = _mm512_permutexvar_epi64(rows, _mm512_load_si512(test.weights));
+        tables_[half][0] = tables_[half][1] = _mm512_setzero_si512();
+#pragma GCC unroll 8
+        for (int bit = 0; bit < 8; ++bit) {
+          __m512i& table = tables_[half][bit / 4];
+          table = _mm512_add_epi8(
+              table, _mm512_shuffle_epi8(weights, _mm512_load_si512(kNibbleShuffles.rows[bit])));
+        }
+        signs_[half] = _mm512_shuffle_epi8(_mm512_set1_epi64(test.signs),
+                                           _mm512_shuffle_epi8(rows, _mm512_setzero_si512()));
+      }
+    }
+
+    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
+      const __m512i bytes = _mm512_adds_epu8(sum_rows(tile, 0), sum_rows(tile, 1));
+      const __m512i words =
+          _mm512_add_epi16(_mm512_cvtepu8_epi16(_mm512_castsi512_si256(bytes)),
+                           _mm512_cvtepu8_epi16(_mm512_extracti64x4_epi64(bytes, 1)));
+      const __m256i sums =
+          _mm256_add_epi16(_mm512_castsi512_si256(words), _mm512_extracti64x4_epi64(words, 1));
+      return _mm256_cmple_epi16_mask(sums, _mm256_set1_epi16(max_sum));
+    }
+
+   private:
+    __m512i sum_rows(const SignTile& tile, int half) const {
+      const __m512i nibble_mask = _mm512_set1_epi8(15);
+      const __m512i bits = _mm512_load_si512(tile.bytes[4 * half]) ^ signs_[half];
+      return _mm512_adds_epu8(
+          _mm512_shuffle_epi8(tables_[half][0], bits & nibble_mask),
+          _mm512_shuffle_epi8(tables_[half][1], _mm512_srli_epi16(bits, 4) & nibble_mask));
+    }
+
+    __m512i tables_[2][2];
+    __m512i signs_[2];
+  };
+};
+
+}  // namespace
+
+constinit const TileKernels kAvx512TileKernels = TileKernelTemplate<Avx512Tiles>::make_kernels();
+
+}  // namespace kestrel::cells

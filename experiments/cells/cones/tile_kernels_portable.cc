@@ -1,0 +1,67 @@
+#include <algorithm>
+#include <cmath>
+
+#include "cells/cones/tile_kernel_template.h"
+#include "index/simd/instruction_set.h"
+
+namespace kestrel::cells {
+namespace {
+
+struct PortableTiles {
+  static std::uint32_t collect_signs(const float* values) {
+    std::uint32_t mask = 0;
+    for (std::size_t index = 0; index < 16; ++index) mask |= std::signbit(values[index]) << index;
+    return mask;
+  }
+
+  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
+                                   std::uint16_t max_value) {
+    std::uint32_t mask = 0;
+    for (std::size_t slot = 0; slot < kTileSize; ++slot)
+      mask |= (values[slot] >= min_value && values[slot] <= max_value) << slot;
+    return mask;
+  }
+
+  class SignMatcher {
+   public:
+    explicit SignMatcher(const SignTest& test) : signs_(test.signs) {
+      for (std::size_t nibble = 0; nibble < kDimension / 4; ++nibble) {
+        tables_[nibble][0] = 0;
+        for (unsigned bits = 1; bits < 16; ++bits) {
+          tables_[nibble][bits] = tables_[nibble][bits & (bits - 1)] +
+                                  test.weights[4 * nibble + std::countr_zero(bits)];
+        }
+      }
+    }
+
+    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
+      std::uint32_t mask = 0;
+      for (std::size_t slot = 0; slot < kTileSize; ++slot) {
+        const auto sum_row = [&](std::size_t row) {
+          const std::uint8_t bits = tile.bytes[row][slot] ^ (signs_ >> 8 * row);
+          return tables_[2 * row][bits & 15] + tables_[2 * row + 1][bits >> 4];
+        };
+        int sum = 0;
+        for (std::size_t row = 0; row < 4; ++row)
+          sum += std::min(255, sum_row(row) + sum_row(row + 4));
+        mask |= (sum <= max_sum) << slot;
+      }
+      return mask;
+    }
+
+   private:
+    std::uint64_t signs_;
+    std::uint8_t tables_[kDimension / 4][16];
+  };
+};
+
+}  // namespace
+
+constinit const TileKernels kPortableTileKernels =
+    TileKernelTemplate<PortableTiles>::make_kernels();
+
+const TileKernels& get_tile_kernels() {
+  return *simd::select_kernel(&kPortableTileKernels, &kAvx2TileKernels, &kAvx512TileKernels);
+}
+
+}  // namespace kestrel::cells

@@ -1,0 +1,18 @@
+#include "cells/nodes/stop_rule.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kestrel::cells {
+
+Ball make_ball(float score, const HitRule& rule) {
+  constexpr float kScoreMargin = 2e-5F;
+  Ball ball{.score = std::clamp(score, -1.0F + kScoreMargin, 1.0F) - kScoreMargin};
+  ball.sine = std::sqrt(std::max(0.0F, 1 - ball.score * ball.score));
+  ball.distance = std::sqrt(2 - 2 * ball.score);
+  std::ranges::copy(score >= rule.min_near_score ? rule.near_factors : rule.far_factors,
+                    ball.factors);
+  return ball;
+}
+
+}  // namespace kestrel::cells

@@ -1,0 +1,57 @@
+// The one stop rule of a cell search.
+//
+// A search passes a photo through five stages. Each stage knows the photo only up to an error of
+// known length, and of unknown direction. Its factor is the largest cosine that it allows between
+// that error and the direction to the query. So a factor of 1 is the triangle inequality, which
+// proves the result, and calibration.h selects lower factors.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+
+namespace kestrel::cells {
+
+enum Stage : std::size_t { kGroupStage, kCellStage, kCodeStage, kNodeStage, kPhotoStage };
+inline constexpr std::size_t kStageCount = 5;
+
+// One value in [0, 1] for each Stage.
+using StageFactors = std::array<float, kStageCount>;
+
+// The factors for one hit. Those for a far hit are at least as high, so a search only narrows.
+struct HitRule {
+  static constexpr HitRule make_uniform(const StageFactors& factors) { return {factors, factors}; }
+
+  StageFactors near_factors;
+  StageFactors far_factors;
+  float min_near_score = 1;
+};
+inline constexpr HitRule kExactRule = HitRule::make_uniform({1, 1, 1, 1, 1});
+
+// A search seeks photos that beat its first hit, its last hit, or either.
+struct StopRule {
+  std::optional<HitRule> first_hit;
+  std::optional<HitRule> last_hit;
+};
+
+// The region around the query in which a photo would beat one hit.
+struct Ball {
+  float score;
+  float sine;  // Of the angle whose cosine is `score`.
+  float distance;
+  float factors[kStageCount];
+};
+
+// Widens the ball by the rounding errors of the query and of float32 arithmetic.
+Ball make_ball(float score, const HitRule& rule);
+
+// A photo is a candidate if it may lie in any of the first `count` balls.
+struct Balls {
+  Ball elements[2];
+  std::size_t count = 0;
+
+  [[gnu::always_inline]] const Ball* begin() const { return elements; }
+  [[gnu::always_inline]] const Ball* end() const { return elements + count; }
+};
+
+}  // namespace kestrel::cells
