@@ -23,7 +23,7 @@ the present configuration tolerates can be a majority of an earlier one.
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open: every fix breaks another promise.** Recovery can still end with an old member list if every member of that
+**Open in 0.4.0, [fixed since](recovery-waits-for-marker.md): every fix breaks another promise.** Recovery can still end with an old member list if every member of that
 list runs from an old image with an old `cluster.toml`, no current member reaches them, and none can read a marker that
 is later than the images. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`. Three promises conflict here:
 

@@ -104,6 +104,14 @@ CHECKS = [
         ),
         ["POLL_SKIPS_CONFIGURED_NODES", "BLOCKED_ANSWER_COUNTS"],
     ),
+    # Removed replicas return with outdated configuration files, during outages of the store.
+    *remove_each_rule(
+        Check(
+            "membership_history", "N=6 MAX_REPLICAS=4 VOTERS=3 MIN_VOTERS=2 MARKER REMOVED_RETURN"
+        ),
+        ["RECOVERY_SKIPS_UNREADABLE_MARKER", "RESIZING_IGNORES_MARKER", "HALF_SKIPS_MARKER"],
+    ),
+    Check("membership_history", "N=5 MAX_REPLICAS=5 VOTERS=5 MIN_VOTERS=2 MARKER REMOVED_RETURN"),
     *remove_each_rule(
         Check("handoff", "POSITIONS=2 ATTEMPTS=3"),
         [

@@ -17,6 +17,9 @@
  * CURRENT_FILES     The voters that lost state have the current cluster.toml.
  * REMOVED_RETURN    Removed replicas run again, with any disk and an old file.
  * NAMES_REUSED      A removed name may be added again.
+ * MARKER            Recovery needs the commit marker, unless the recovered voters are a majority, or
+ *                   half of a sealed configuration. No addition or removal follows one that the
+ *                   marker lacks. Its reads and writes can fail for any time.
  * MIN_VOTERS        The lowest voter count that a removal leaves. */
 
 #ifndef WEAK_GROWTH_SKIPS_VOTER
@@ -51,6 +54,23 @@ byte ahead;             /* Replicas that hold a later configuration. */
 bool is_superseded;     /* A later configuration is committed. */
 bool is_commit_pending; /* The newest configuration waits for a majority. */
 
+#ifdef MARKER
+bool is_resizing_unmarked;
+bool is_marker_ahead;   /* It shows that the selected configuration is superseded. */
+bool is_stale_sealed;
+byte once_ahead;        /* With an outdated log, these have restarted, so they are recovering. */
+#define RECORD_RESIZING(is_resized) is_resizing_unmarked = is_resizing_unmarked || (is_resized);
+#define RECORD_AHEAD ; once_ahead = once_ahead | (ahead & stale_voters)
+#else
+#define RECORD_RESIZING(is_resized)
+#define RECORD_AHEAD
+#endif
+#if defined(MARKER) && !defined(WEAK_RESIZING_IGNORES_MARKER)
+#define MAY_RESIZE (!is_resizing_unmarked)
+#else
+#define MAY_RESIZE true
+#endif
+
 #define MAY_CHANGE (!is_commit_pending && 2 * COUNT(voters & ~lost) > COUNT(voters))
 #define REMOVED (mentioned & ~members & ~demoted & ~leaving)
 
@@ -73,6 +93,7 @@ inline add_learner(i) {
   mentioned = mentioned | BIT(i);
   lost = lost & ~BIT(i);
   ahead = ahead | (is_superseded -> BIT(i) : 0)
+  RECORD_AHEAD
 }
 
 #ifdef RULE_GROWTH
@@ -83,7 +104,9 @@ inline add_learner(i) {
 #endif
 
 inline promote_learner(i) {
-  MAY_CHANGE && HAS(members & ~voters & ~lost, i) && MAY_PROMOTE(i) ->
+  MAY_CHANGE && HAS(members & ~voters & ~lost, i) && MAY_PROMOTE(i) &&
+      (MAY_RESIZE || HAS(demoted, i)) ->
+  RECORD_RESIZING(!HAS(demoted, i))
   append_configuration();
   voters = voters | BIT(i);
   demoted = demoted & ~BIT(i)
@@ -92,9 +115,10 @@ inline promote_learner(i) {
 #define KEEPS_MAJORITY(v, d) (COUNT(v) / 2 == COUNT((v) | (d)) / 2)
 
 inline remove_replica(i) {
-  MAY_CHANGE && HAS(members | demoted, i) &&
+  MAY_CHANGE && HAS(members | demoted, i) && (MAY_RESIZE || !HAS(CONFIGURED, i)) &&
       COUNT(lost & (CONFIGURED | BIT(i))) <= TOLERATED(CONFIGURED & ~BIT(i)) &&
       (!HAS(voters, i) || (COUNT(voters) > MIN_VOTERS && KEEPS_MAJORITY(voters & ~BIT(i), demoted))) ->
+  RECORD_RESIZING(HAS(CONFIGURED, i))
   append_configuration();
   voters = voters & ~BIT(i);
   members = members & ~BIT(i);
@@ -113,6 +137,7 @@ inline demote_voter(i) {
 inline replicate_log(i) {
   HAS(members | demoted, i) && !HAS(ahead | lost, i) && (is_superseded || is_commit_pending) ->
   ahead = ahead | BIT(i)
+  RECORD_AHEAD
 }
 
 inline lose_disk(i) {
@@ -126,6 +151,7 @@ inline recover_correctly(i) {
   HAS(lost, i) ->
   lost = lost & ~BIT(i);
   ahead = ahead | (is_superseded -> BIT(i) : 0)
+  RECORD_AHEAD
 }
 
 /* A removed replica is stopped, or answers with an old or empty log. */
@@ -148,6 +174,17 @@ inline recover_correctly(i) {
 #define MAY_ELECT (2 * COUNT(stale_voters & ~INFORMED) > COUNT(stale_voters))
 #endif
 
+#define RECOVERED_COUNT COUNT(stale_voters & ~once_ahead)
+#if !defined(MARKER)
+#define IS_UNPROTECTED ((stale_polled & lost & CONFIGURED) != 0)
+#elif defined(WEAK_RECOVERY_SKIPS_UNREADABLE_MARKER)
+#define IS_UNPROTECTED true
+#elif defined(WEAK_HALF_SKIPS_MARKER)
+#define IS_UNPROTECTED (!is_marker_ahead || 2 * RECOVERED_COUNT >= COUNT(stale_voters))
+#else
+#define IS_UNPROTECTED (!is_marker_ahead || 2 * RECOVERED_COUNT + is_stale_sealed > COUNT(stale_voters))
+#endif
+
 #define ANY_REPLICA(step) \
   d_step { step(0) } :: d_step { step(1) } :: d_step { step(2) } :: d_step { step(3) } \
   :: d_step { step(4) } :: d_step { step(5) } :: d_step { step(6) }
@@ -168,6 +205,16 @@ end:
        stale_mentioned = mentioned
 #endif
      }
+#ifdef MARKER
+  :: d_step {
+       stale_polled == 0 && COUNT(voters) == 4 && (members | demoted) == voters ->
+       stale_polled = members | previous_members;
+       stale_voters = voters;
+       is_stale_sealed = true;
+       append_configuration()
+     }
+  :: d_step { !is_commit_pending -> is_resizing_unmarked = false; is_marker_ahead = is_superseded }
+#endif
   :: ANY_REPLICA(replicate_log)
   :: d_step {
        is_commit_pending && 2 * COUNT(voters & ahead) > COUNT(voters) ->
@@ -178,10 +225,10 @@ end:
      }
   :: ANY_REPLICA(lose_disk)
   :: ANY_REPLICA(recover_correctly)
-  /* The poll of an outdated configuration completes with the answer of a voter that lost state. */
+  /* The poll of an outdated configuration completes. Without the marker, that is excluded only if it
+   * includes the answer of a current voter that lost state. */
   :: d_step {
-       is_superseded && (stale_polled & ~OUTDATED) == 0 && (stale_polled & lost & CONFIGURED) != 0 &&
-           MAY_ELECT ->
+       is_superseded && (stale_polled & ~OUTDATED) == 0 && IS_UNPROTECTED && MAY_ELECT ->
        assert(false)
      }
   od

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -33,6 +34,20 @@ def wait_for_problem(cluster, *texts):
 
 def wait_until_healthy(cluster):
     wait_until(lambda: get_status(cluster)["healthy"], "a healthy cluster")
+
+
+def wait_for_status_error(cluster, text):
+    def has_error():
+        with pytest.raises(RuntimeError) as error:
+            cluster.run_cli("status")
+        return text in str(error.value)
+
+    wait_until(has_error, f"a status with {text!r}")
+
+
+def force_recovery_without_the_store(cluster):
+    wait_for_status_error(cluster, "recovery waits for the object store")
+    cluster.run_cli("recover-log", "--accept-data-loss")
 
 
 def read_files(directory):
@@ -97,7 +112,9 @@ def test_empty_mount_point_is_reported_and_stays_empty(cluster, tmp_path):
     store_directory = cluster.directory / "store"
     store_directory.rename(tmp_path / "unmounted")
     store_directory.mkdir()
-    cluster.start_cluster()
+    cluster.start_nodes(*cluster.nodes)
+    force_recovery_without_the_store(cluster)
+    cluster.wait_until_ready()
     assert not get_status(cluster)["healthy"]
     cluster.restart_nodes("log-2", erase_disk=True)
     cluster.wait_until_ready()
@@ -114,19 +131,19 @@ def test_empty_mount_point_is_reported_and_stays_empty(cluster, tmp_path):
 
 
 def test_unwritable_commit_marker_is_reported_until_it_is_written(cluster):
-    (path,) = wait_until(lambda: list(cluster.directory.glob("store/log/commit-*[0-9]")), "marker")
-
-    def replace_marker_with_directory():
-        path.unlink()
-        path.mkdir()
-        return True
-
-    wait_until(replace_marker_with_directory, "a directory at the marker's path")
-    cluster.gateway.delete_images([1])
+    path = cluster.directory / "store/log/commit-markers"
+    wait_until(path.exists, "a marker")
+    cluster.pause_nodes(*cluster.get_node_names("log"))
+    hidden_path = path.rename(cluster.directory / "hidden-markers")
+    path.symlink_to(path.name)
+    cluster.resume_nodes(*cluster.get_node_names("log"))
+    wait_until(lambda: cluster.gateway.delete_images([1]), "a write")
     wait_for_problem(cluster, "store_error", "cannot update the commit marker")
-    path.rmdir()
+    old_names = {marker.name for marker in hidden_path.iterdir()}
+    path.unlink()
+    hidden_path.rename(path)
     wait_until_healthy(cluster)
-    assert path.is_file()
+    assert {marker.name for marker in path.iterdir()} - old_names
 
 
 def test_cluster_leaves_the_store_of_another_cluster_unchanged(start_cluster):
@@ -140,7 +157,10 @@ def test_cluster_leaves_the_store_of_another_cluster_unchanged(start_cluster):
     other.stop_cluster()
     files_before = read_files(owner.directory / "store")
     other.settings["store.url"] = owner.directory / "store"
-    other.start_cluster()
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(other.start_cluster)
+        force_recovery_without_the_store(other)
+        start.result()
     other.gateway.request_handoff(other.gateway.upload_images(IMAGES))
     wait_for_problem(other, "store_error", "controller-0", "controller-1", "another cluster")
     wait_for_problem(other, "build_failing", "another cluster")

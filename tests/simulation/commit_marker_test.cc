@@ -4,12 +4,20 @@
 #include <gmock/gmock.h>
 
 #include "simulation/log_scenario.h"
+#include "support/status_assertions.h"
 
 namespace kestrel::simulation {
 namespace {
 
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
 struct CommitMarkerTest : testing::Test, Scenario {
-  CommitMarkerTest() : Scenario(3, 1, {.replica = {.consensus = {.quorum_timeout_ms = 60'000}}}) {
+  explicit CommitMarkerTest(std::uint32_t ordered_marker_feature_level = 0)
+      : Scenario(3, 1,
+                 {.replica = {.ordered_marker_feature_level = ordered_marker_feature_level,
+                              .consensus = {.quorum_timeout_ms = 60'000}}}) {
     pb::LogCommand command;
     command.mutable_open_log();
     log.propose_command(a, command.SerializeAsString(), [](const auto&) {});
@@ -18,25 +26,179 @@ struct CommitMarkerTest : testing::Test, Scenario {
 
   raft::EntryId read_marked_entry() {
     const auto marker = log::read_commit_marker(*log.store, get_driver(b).get_status().log_id);
-    return raft::get_entry_id(marker.value().entry());
+    return marker.ok() ? raft::get_entry_id(marker->entry()) : raft::EntryId();
+  }
+
+  std::vector<store::ObjectInfo> list_markers(const char* prefix = log::kOrderedMarkerKeyPrefix) {
+    return log.store->list_objects(prefix).value();
+  }
+
+  void commit_and_mark(int update_count = 1) {
+    for (; update_count > 0; --update_count) {
+      ASSERT_TRUE(commit_command());
+      scheduler.run_for(2500);
+    }
+  }
+
+  void restart_replicas() {
+    for (const int index : {a, b, c}) log.crash_replica(index);
+    for (const int index : {a, b, c}) log.start_replica(index);
+  }
+
+  void force_recovery() {
+    for (const int index : {a, b, c}) get_driver(index).force_recovery();
+  }
+
+  std::string get_recovery_problem() {
+    return std::string(get_driver(a).get_status().recovery_problem);
   }
 };
 
 TEST_F(CommitMarkerTest, FollowsCommitsAndReplacesACorruptObject) {
-  const std::string key = log::format_commit_marker_key(get_driver(a).get_status().log_id);
   for (const bool is_corrupt : {false, true}) {
-    ASSERT_TRUE(is_corrupt ? log.store->put_object(key, "corrupt").ok() : commit_command());
+    ASSERT_TRUE(is_corrupt ? log.store->put_object(list_markers().back().key, "corrupt").ok()
+                           : commit_command());
     scheduler.run_for(2500);
     EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
   }
 }
 
 TEST_F(CommitMarkerTest, OnlyALastingReadErrorReplacesIt) {
-  log.store->unreadable_key = log::format_commit_marker_key(get_driver(a).get_status().log_id);
+  log.store->unreadable_key = list_markers().back().key;
   ASSERT_TRUE(commit_command());
-  const auto is_replaced = [&] { return log.store->unreadable_key.empty(); };
+  const auto is_replaced = [&] { return list_markers().back().key != log.store->unreadable_key; };
   EXPECT_FALSE(scheduler.run_until(is_replaced, 8000));
   ASSERT_TRUE(scheduler.run_until(is_replaced, 8000));
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+}
+
+TEST_F(CommitMarkerTest, FullRestartWaitsUntilItIsReadable) {
+  for (const bool is_corrupt : {false, true}) {
+    commit_and_mark();
+    const auto restore_store = log.store->capture_copy();
+    ASSERT_TRUE(!is_corrupt || log.store->put_object(list_markers().back().key, "corrupt").ok());
+    log.store->is_down = !is_corrupt;
+    restart_replicas();
+    EXPECT_FALSE(commit_command(30'000));
+    EXPECT_THAT(get_recovery_problem(), HasSubstr("waits for the object store"));
+    log.store->is_down = false;
+    restore_store();
+    EXPECT_TRUE(commit_command());
+  }
+}
+
+TEST_F(CommitMarkerTest, NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted) {
+  constexpr int kWriteCount = log::CommitMarkerUpdater::kMaxWritesPerKey;
+  const std::string first_key = list_markers().back().key;
+  log.store->max_version_count = kWriteCount;
+  for (int count = 0; count < 2 * kWriteCount; ++count) {
+    commit_and_mark();
+    ASSERT_EQ(read_marked_entry().index, log.get_commit_index()) << "count=" << count;
+  }
+  ASSERT_THAT(list_markers(), SizeIs(2));
+  EXPECT_GT(list_markers().front().key, first_key);
+}
+
+TEST_F(CommitMarkerTest, AdvancesInABucketWithALowerVersionLimit) {
+  log.store->max_version_count = 3;
+  commit_and_mark(20);
+  scheduler.run_for(2500);
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+  EXPECT_THAT(list_markers(), SizeIs(2));
+}
+
+TEST_F(CommitMarkerTest, LateWriteOfAnEarlierLeaderDoesNotLowerIt) {
+  const std::string key = list_markers().back().key;
+  const std::string bytes = log.store->get_object(key).value();
+  log.crash_replica(a);
+  commit_and_mark();
+  ASSERT_OK(log.store->put_object(key, bytes));
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+}
+
+TEST_F(CommitMarkerTest, RemovalSucceedsOnlyOnceItIsMarked) {
+  const auto remove_replica = [this] {
+    Status result = absl::UnknownError("no reply");
+    get_driver(a).remove_member(SimulatedLog::get_name(c),
+                                [&](Status status) { result = std::move(status); });
+    scheduler.run_for(3000);
+    return result;
+  };
+  log.store->is_down = true;
+  for (int count = 0; count < 2; ++count)
+    EXPECT_THAT(get_message(remove_replica()), HasSubstr("commit marker"));
+  log.store->is_down = false;
+  scheduler.run_for(2500);
+  EXPECT_OK(remove_replica());
+}
+
+TEST_F(CommitMarkerTest, LeaderLeavesAnOutdatedCopyUnchangedUntilItIsAccepted) {
+  const auto use_copy = log.store->capture_copy();
+  const raft::EntryId copied_entry = read_marked_entry();
+  commit_and_mark(2);
+  use_copy();
+  // The next leader knows the marker only from the log.
+  for (const bool has_election : {false, true}) {
+    if (has_election) log.crash_replica(a);
+    commit_and_mark(2);
+    EXPECT_EQ(read_marked_entry(), copied_entry);
+    EXPECT_TRUE(get_driver(log.find_leader()).get_status().is_store_outdated);
+  }
+  get_driver(log.find_leader()).force_recovery();
+  scheduler.run_for(1000);
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+
+  // The acceptance does not extend to the next outdated copy.
+  commit_and_mark();
+  use_copy();
+  commit_and_mark();
+  EXPECT_EQ(read_marked_entry(), copied_entry);
+}
+
+TEST_F(CommitMarkerTest, FullRestartDoesNotTrustAnOutdatedCopy) {
+  const auto use_copy = log.store->capture_copy();
+  commit_and_mark(2);
+  const auto use_current_store = log.store->capture_copy();
+  for (const bool is_accepted : {false, true}) {
+    use_copy();
+    restart_replicas();
+    EXPECT_FALSE(commit_command());
+    EXPECT_THAT(get_recovery_problem(), HasSubstr("outdated copy"));
+    is_accepted ? force_recovery() : use_current_store();
+    commit_and_mark();
+    EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+  }
+}
+
+TEST_F(CommitMarkerTest, FullRestartDoesNotTrustAStoreThatHasLostIt) {
+  commit_and_mark(2);
+  for (const auto& object : list_markers()) ASSERT_OK(log.store->delete_object(object.key));
+  restart_replicas();
+  EXPECT_FALSE(commit_command());
+}
+
+struct FixedMarkerKeyTest : CommitMarkerTest {
+  FixedMarkerKeyTest() : CommitMarkerTest(/*ordered_marker_feature_level=*/UINT32_MAX) {}
+};
+
+// Replicas of release 0.4.0 read only that key, and a deposed leader may lower it.
+TEST_F(FixedMarkerKeyTest, ServesUntilTheFeatureLevelRisesAndShowsNoOutdatedCopy) {
+  const auto use_copy = log.store->capture_copy();
+  commit_and_mark(2);
+  use_copy();
+  commit_and_mark();
+  EXPECT_THAT(list_markers(), IsEmpty());
+  EXPECT_THAT(list_markers("log/commit-"), SizeIs(1));
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+
+  for (const int index : {a, b, c}) {
+    log.get_machine(index).edit_options = [](auto& options) {
+      options.ordered_marker_feature_level = 0;
+    };
+  }
+  restart_replicas();
+  commit_and_mark();
+  EXPECT_THAT(list_markers(), SizeIs(1));
   EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
 }
 

@@ -65,6 +65,36 @@ void LogFaultInjector::begin_resizing() {
                            [this] { scheduler_.repeat_task(100, [this] { advance_resizing(); }); });
 }
 
+void LogFaultInjector::plan_return_of_initial_replicas() {
+  scheduler_.schedule_task(2000, [this] {
+    for (int index = 0; index < log_.get_initial_member_count(); ++index)
+      initial_disks_.push_back(log_.get_machine(index).disk.copy_image());
+  });
+  if (scheduler_.draw_percent(60)) return;
+  scheduler_.schedule_task(1500, [this] { log_.store->denied_prefix = "log/commit-"; });
+  scheduler_.schedule_task(scheduler_.draw_between(2000, 12'000),
+                           [this] { log_.store->denied_prefix.clear(); });
+}
+
+void LogFaultInjector::roll_back_initial_replicas() {
+  constexpr TimeMs kDurationMs = 5000;
+  // One of them is still a voter, and three voters tolerate no second loss.
+  if (log_.get_machine(3).has_lost_state || log_.get_machine(4).has_lost_state) return;
+  resize_phase_ = ResizePhase::kShrunk;
+  ++scheduler_.counters["returns_of_removed_replicas"];
+  suspend_faults(kDurationMs);
+  log_.network.blocked_links = list_crossing_links(0b111);
+  log_.store->is_down = log_.store->denied_prefix.empty() && scheduler_.draw_percent(70);
+  scheduler_.schedule_task(kDurationMs, [this] {
+    log_.network.blocked_links.clear();
+    log_.store->is_down = false;
+  });
+  for (int index = 0; index < std::ssize(initial_disks_); ++index) {
+    log_.replace_disk(index, initial_disks_[index]);
+    log_.start_replica(index);
+  }
+}
+
 void LogFaultInjector::advance_resizing() {
   using enum ResizePhase;
   const int leader = log_.find_leader();
@@ -86,10 +116,11 @@ void LogFaultInjector::advance_resizing() {
     return is_growing ? driver.add_member(name, name, ignore_result)
                       : driver.remove_member(name, ignore_result);
   }
+  if (!is_growing && !initial_disks_.empty()) return roll_back_initial_replicas();
   resize_phase_ = is_growing ? kGrown : kShrunk;
   ++scheduler_.counters[is_growing ? "growths_to_five" : "reductions_to_three"];
   log_.network.silent_index = -1;
-  first_removed_index_ = scheduler_.draw_between(0, 3);
+  first_removed_index_ = scheduler_.draw_between(0, initial_disks_.empty() ? 3 : 1);
   const int first_index = scheduler_.draw_option({0, scheduler_.draw_between(0, 4)});
   for (int offset = 0; offset < log_.get_machine_count(); ++offset) {
     const int index = (first_index + offset) % log_.get_machine_count();

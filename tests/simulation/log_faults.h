@@ -21,6 +21,9 @@ class LogFaultInjector {
   // Replaces the random membership changes of three replicas: the log grows to five voters and
   // shrinks to three. After each, all replicas restart with as many lost disks as are tolerated.
   void begin_resizing();
+  // Makes that resizing remove two initial replicas. All three then start from their first disks,
+  // cut off from the others, and either the store is down or marker writes have been failing.
+  void plan_return_of_initial_replicas();
 
  private:
   enum class ResizePhase { kNone, kGrowing, kGrown, kShrinking, kShrunk };
@@ -50,6 +53,7 @@ class LogFaultInjector {
   void shift_wall_clock(int index);
   void change_membership(int index);
   void advance_resizing();
+  void roll_back_initial_replicas();
   int count_lost_disks(int added_index = -1);
   // Returns the links between the replicas whose bits in `sides` differ, except those of `bridge`.
   Links list_crossing_links(std::uint64_t sides, int bridge = -1) const;
@@ -65,6 +69,8 @@ class LogFaultInjector {
   // Shrinking removes this replica and the next one.
   int first_removed_index_ = 0;
   std::vector<std::vector<DiskImage>> disk_images_;
+  // Empty unless the initial replicas are to return.
+  std::vector<DiskImage> initial_disks_;
 };
 
 }  // namespace kestrel::simulation

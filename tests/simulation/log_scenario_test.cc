@@ -294,7 +294,7 @@ TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
 }
 
 TEST(LogScenarioTest, WholeClusterRestartDoesNotWaitForRemovedMember) {
-  Scenario test(5);
+  Scenario test(5, 1, {.uses_commit_marker = false});
   test.log.crash_replica(test.e);
   Status removal = absl::UnknownError("no result");
   test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.e),

@@ -1,6 +1,7 @@
 #include "simulation/log_simulation.h"
 
 #include "cluster/archive/markers.h"
+#include "cluster/ownership/log_permit.h"
 #include "roles/log/initialization.h"
 #include "simulation/log_faults.h"
 #include "support/log_writes.h"
@@ -12,34 +13,41 @@ constexpr TimeMs kLogFaultDurationMs = 20'000;
 constexpr TimeMs kLogRecoveryTimeoutMs = 20'000;
 constexpr TimeMs kCommitTimeoutMs = 2000;
 
-LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, bool is_resized) {
+enum class Resizing { kNone, kAnyRemovals, kReplacement };
+
+LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, Resizing resizing) {
+  const bool is_resized = resizing != Resizing::kNone;
   LogOptions options = LogOptions::draw_small_sizes(scheduler);
   raft::Options& consensus = options.replica.consensus;
   consensus.max_message_bytes = scheduler.draw_option({1, 500, 20'000});
   consensus.max_in_flight_bytes = scheduler.draw_option({1000, 20'000});
   // Safety must not depend on timeouts. This one lets a deposed leader go on for the whole run.
   if (scheduler.draw_percent(30)) consensus.quorum_timeout_ms = kLogFaultDurationMs;
-  options.has_outdated_files = is_resized && scheduler.draw_percent(70);
+  options.has_outdated_files =
+      resizing == Resizing::kReplacement || (is_resized && scheduler.draw_percent(70));
   if (has_long_silence || is_resized) consensus.voter_timeout_ms = raft::Options().voter_timeout_ms;
   return options;
 }
 
 class LogSimulation {
  public:
-  LogSimulation(std::uint64_t seed, bool is_resized)
+  LogSimulation(std::uint64_t seed, Resizing resizing)
       : scheduler_(seed),
         has_versioned_writes_(has_versioned_writes(seed)),
-        has_long_silence_(!is_resized && seed % 2 == 1 && scheduler_.draw_percent(4)),
-        log_(scheduler_, is_resized || seed % 2 == 0 ? 3 : 5, 2,
-             draw_options(scheduler_, has_long_silence_, is_resized)),
+        has_long_silence_(resizing == Resizing::kNone && seed % 2 == 1 &&
+                          scheduler_.draw_percent(4)),
+        log_(scheduler_, resizing != Resizing::kNone || seed % 2 == 0 ? 3 : 5, 2,
+             draw_options(scheduler_, has_long_silence_, resizing)),
         faults_(scheduler_, log_, scheduler_.draw_option({100, 300, 1000})) {
-    if (is_resized) faults_.begin_resizing();
+    if (resizing != Resizing::kNone) faults_.begin_resizing();
+    if (resizing == Resizing::kReplacement) faults_.plan_return_of_initial_replicas();
     context_.cluster.cluster_id = kClusterId;
     context_.cluster.admin_key_sha256 = std::string(64, 'a');
     context_.store = std::make_shared<ownership::OwnedStore>(log_.store, kClusterId);
   }
 
   Counters run_simulation() {
+    check_property(ownership::issue_log_permit(*context_.store).ok(), "cannot issue a permit");
     if (scheduler_.draw_percent(25)) write_backup();
     scheduler_.repeat_task(has_long_silence_ ? 400 : scheduler_.draw_option({20, 100, 400}),
                            [this] { send_requests(); });
@@ -66,7 +74,6 @@ class LogSimulation {
   // Leaves the store as `kestrel restore` does.
   void write_backup() {
     const PutFault put_fault = std::exchange(log_.store->put_fault, PutFault::kNone);
-    check_property(context_.store->claim_store().ok(), "cannot claim the store");
     archive::Archive archive(context_.store);
     pb::RecordList chunk;
     for (auto count = scheduler_.draw_between(1, 40); count > 0; --count) {
@@ -291,11 +298,15 @@ class LogSimulation {
 }  // namespace
 
 Counters simulate_log(std::uint64_t seed) {
-  return LogSimulation(seed, /*is_resized=*/false).run_simulation();
+  return LogSimulation(seed, Resizing::kNone).run_simulation();
 }
 
 Counters simulate_membership(std::uint64_t seed) {
-  return LogSimulation(seed, /*is_resized=*/true).run_simulation();
+  return LogSimulation(seed, Resizing::kAnyRemovals).run_simulation();
+}
+
+Counters simulate_replacement(std::uint64_t seed) {
+  return LogSimulation(seed, Resizing::kReplacement).run_simulation();
 }
 
 }  // namespace kestrel::simulation

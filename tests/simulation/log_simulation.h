@@ -9,5 +9,7 @@ namespace kestrel::simulation {
 Counters simulate_log(std::uint64_t seed);
 // The same, while the log grows from three voters to five and shrinks again.
 Counters simulate_membership(std::uint64_t seed);
+// The same, but two initial voters are the ones that leave, and all three return with old disks.
+Counters simulate_replacement(std::uint64_t seed);
 
 }  // namespace kestrel::simulation

@@ -12,7 +12,10 @@
 int main(int argc, char** argv) {
   using namespace kestrel::simulation;
   const std::map<std::string, Counters (*)(std::uint64_t)> simulations{
-      {"log", simulate_log}, {"membership", simulate_membership}, {"cluster", simulate_cluster}};
+      {"log", simulate_log},
+      {"membership", simulate_membership},
+      {"replacement", simulate_replacement},
+      {"cluster", simulate_cluster}};
   std::string name;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1000;

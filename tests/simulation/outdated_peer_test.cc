@@ -30,7 +30,11 @@ void raise_feature_level(Scenario& test) {
 // Replicas 0 to 2 are the initial voters, and 3 and 4 are spares. Each entry has its own file.
 struct OutdatedPeerTest : testing::Test, Scenario {
   OutdatedPeerTest()
-      : Scenario(3, 1, {.replica = {.segment_bytes = 1}, .has_outdated_files = true}, 2) {}
+      : Scenario(3, 1,
+                 {.replica = {.segment_bytes = 1},
+                  .has_outdated_files = true,
+                  .uses_commit_marker = false},
+                 2) {}
 
   void change_member(int index, bool is_added) {
     ASSERT_TRUE(commit_command());
@@ -198,7 +202,7 @@ TEST_F(OutdatedPeerTest, ForcedRecoveryDuringAnUpgradeDoesNotRepeatTheTimeOfARes
     return log.get_machine(0).process->get_state_machine().get_summary().state.time_ms;
   };
   pb::Write write = make_first_manifest_write();
-  write.mutable_update_manifest()->mutable_manifest()->set_feature_level(kPreviousFeatureLevel);
+  write.mutable_update_manifest()->mutable_manifest()->set_feature_level(1);
   pb::LogCommand command;
   *command.mutable_restored_records()->add_records() =
       log::make_record(write, {}, restored_time_ms);

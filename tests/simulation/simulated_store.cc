@@ -8,10 +8,14 @@ namespace kestrel::simulation {
 
 Status SimulatedStore::put_object(const std::string& key, std::string_view bytes) {
   RETURN_IF_ERROR(check_availability());
+  const int version_count = objects_.contains(key) ? objects_[key].version_count + 1 : 1;
+  if (version_count > max_version_count ||
+      (!denied_prefix.empty() && key.starts_with(denied_prefix)))
+    return absl::PermissionDeniedError(key);
   if (key == unreadable_key) unreadable_key.clear();
   const bool is_new_chunk = key.starts_with(archive::kChunkKeyPrefix) && !objects_.contains(key);
   scheduler_.counters["archived_chunks"] += is_new_chunk;
-  Object object{std::string(bytes)};
+  Object object{.bytes = std::string(bytes), .version_count = version_count};
   switch (is_new_chunk && scheduler_.draw_percent(30) ? put_fault : PutFault::kNone) {
     case PutFault::kLost:
       return {};

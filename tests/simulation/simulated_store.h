@@ -1,6 +1,7 @@
 // An object store in memory, with outages and faulty puts.
 #pragma once
 
+#include <climits>
 #include <set>
 
 #include "io/store/object_store.h"
@@ -31,8 +32,17 @@ class SimulatedStore final : public store::ObjectStore {
   // Intact and durable log chunks hold every position up to the returned one.
   LogPosition find_archived_position() const;
 
+  // Returns a function that makes the store a copy of its present state.
+  std::function<void()> capture_copy() {
+    return [this, objects = objects_] { objects_ = objects; };
+  }
+
   // Reads of this key fail with an I/O error until the next put.
   std::string unreadable_key;
+  // If not empty, puts of keys with this prefix fail.
+  std::string denied_prefix;
+  // Puts of a key fail once it has had this many, as in a bucket with versioning.
+  int max_version_count = INT_MAX;
   bool is_down = false;
   PutFault put_fault = PutFault::kNone;
 
@@ -41,6 +51,7 @@ class SimulatedStore final : public store::ObjectStore {
     std::string bytes;
     bool is_corrupt = false;
     bool is_durable = true;
+    int version_count = 1;
   };
 
   Status check_availability() const;

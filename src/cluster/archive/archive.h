@@ -39,6 +39,8 @@ class Archive {
  public:
   explicit Archive(std::shared_ptr<store::ObjectStore> store) : store_(std::move(store)) {}
 
+  store::ObjectStore& get_store() { return *store_; }
+
   Result<pb::ObjectReference> write_chunk(const pb::RecordList& chunk);
   // Returns kAlreadyExists instead of replacing a chunk.
   Status create_chunk(const pb::RecordList& chunk);

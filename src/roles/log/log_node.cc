@@ -33,6 +33,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.feature_level = manifest::kFeatureLevel;
   options.min_peer_feature_level = kPreviousFeatureLevel;
   options.sealing_feature_level = manifest::kSealedConfigurationLevel;
+  options.ordered_marker_feature_level = manifest::kOrderedMarkerLevel;
   options.address = context.node.address;
   for (const config::NodeConfig& node : context.cluster.nodes) {
     if (node.role == config::Role::kLog) options.configured_addresses[node.name] = node.address;
@@ -177,7 +178,7 @@ class RunningLogNode final : public LogNode {
          sleep_unless_stopped(stop_token, CommitMarkerUpdater::kStepInterval);) {
       const bool is_open = state_machine_.get_summary().is_open;
       const Status status = marker_updater_->run_step(Clock::now(), is_open);
-      if (status.ok() || !is_open || Clock::now() < next_warning_time) continue;
+      if (status.ok() || Clock::now() < next_warning_time) continue;
       next_warning_time = make_deadline(30s);
       spdlog::warn("cannot access the commit marker: {}", get_message(status));
     }

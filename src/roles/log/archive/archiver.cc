@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "roles/log/archive/commit_marker.h"
+
 namespace kestrel::log {
 namespace {
 
@@ -85,8 +87,20 @@ bool Archiver::is_first_block_archived() const {
   return true;
 }
 
+// The current store may return, without what was written to or verified in an outdated copy.
+Status Archiver::check_store() {
+  Status status = check_store_is_current(archive_.get_store(), status_);
+  if (absl::IsFailedPrecondition(status)) {
+    replica_.trim_prefix(0);
+    archived_position_ = trimmed_position_;
+    next_scrub_at_ = {};
+  }
+  return status;
+}
+
 // Counts the gaps in the trimmed positions, and makes archiving resume at the first other gap.
 Status Archiver::check_listing() {
+  RETURN_IF_ERROR(check_store());
   RETURN_IF_ERROR(archive_.refresh_listing());
   // Records that only seemed to be trimmed were skipped without a comparison.
   if (trimmed_position_ < checked_position_) archived_position_ = trimmed_position_;
@@ -175,6 +189,7 @@ Result<bool> Archiver::archive_next_chunk() {
       chunk.MergeFrom(next);
     }
     RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
+    RETURN_IF_ERROR(check_store());
     RETURN_IF_ERROR(archive_.create_chunk(chunk));
     return true;
   }
@@ -183,6 +198,7 @@ Result<bool> Archiver::archive_next_chunk() {
     ASSIGN_OR_RETURN(const bool is_intact, verify_chunk(*range));
     if (!is_intact) return true;
     RETURN_IF_ERROR(archive_.sync_chunk(*range));
+    RETURN_IF_ERROR(check_store());
   }
   set_archived_position(range->last_position);
   return true;
@@ -257,6 +273,7 @@ Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
                   std::numeric_limits<std::size_t>::max()));
   chunk.MergeFrom(local);
   RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
+  RETURN_IF_ERROR(check_store());
   if (!replica_.is_current()) {
     return make_error(
         StatusCode::kUnavailable,

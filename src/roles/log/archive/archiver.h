@@ -18,7 +18,8 @@ namespace kestrel::log {
 // records, or else reported. Used by one thread, except for the getters.
 //
 // A replica that a forced recovery left out may still reach the store. New chunks therefore replace
-// no object, and only a replica that is in contact with a leader repairs one.
+// no object, and only a replica that is in contact with a leader repairs one. An outdated copy of
+// the store gets no chunk, and permits no trimming.
 class Archiver {
  public:
   Archiver(config::Settings settings, const LogStateMachine& state_machine,
@@ -43,6 +44,7 @@ class Archiver {
   LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
   Result<LogPosition> find_local_trimmed_position();
   bool is_first_block_archived() const;
+  Status check_store();
   Status check_listing();
   void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;

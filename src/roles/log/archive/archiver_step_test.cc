@@ -121,7 +121,7 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, add_member, (std::string, std::string, StatusCallback), (override));
   MOCK_METHOD(void, remove_member, (std::string, StatusCallback), (override));
   MOCK_METHOD(void, force_recovery, (), (override));
-  MOCK_METHOD(void, observe_commit_marker, (std::int64_t, raft::wire::CommitMarker), (override));
+  MOCK_METHOD(void, observe_commit_marker, (std::int64_t, raft::MarkerObservation), (override));
   MOCK_METHOD(void, report_unreachable_leader, (), (override));
   MOCK_METHOD(void, report_waiting_client, (), (override));
 
@@ -176,6 +176,26 @@ class ArchiverStepTest : public testing::Test {
   ScriptedReplica log{store};
   ScriptedReplica lost_log{store};
 };
+
+TEST_F(ArchiverStepTest, OutdatedCopyOfTheStoreGetsNoChunkAndPermitsNoTrimming) {
+  log.upload_images(200, 12);
+  ASSERT_OK(log.run_archiver());
+  ASSERT_GT(log.trim_index, 0);
+  const auto count_chunks = [&] { return store->list_objects(archive::kChunkKeyPrefix)->size(); };
+  const std::size_t chunk_count = count_chunks();
+  log.status.min_marker_entry = {1, 10};
+  log.upload_images(300, 12);
+  // The first step is within the scrub interval.
+  EXPECT_THAT(get_message(log.archiver->run_step(log.now).status()),
+              testing::HasSubstr("outdated copy"));
+  EXPECT_FALSE(log.run_archiver().ok());
+  EXPECT_EQ(log.trim_index, 0);
+  EXPECT_EQ(count_chunks(), chunk_count);
+
+  log.status.min_marker_entry = {};
+  ASSERT_OK(log.run_archiver());
+  EXPECT_GE(log.trim_index, 5 * kBlockEntryCount);
+}
 
 TEST_F(ArchiverStepTest, RejectedWritesAreTrimmed) {
   log.upload_images(200, 1);

@@ -1,22 +1,34 @@
 // Keeps the log's commit marker in the object store: a recently committed entry, and the voters.
 // It shows a recovery that every polled disk is old. No acknowledgement waits for it, so it is only
-// a lower bound. See docs/replicated-log.md. Used by one thread, except for get_problem.
+// a lower bound. See docs/replicated-log.md.
+//
+// Each leader writes its own keys, which sort by term and sequence, and the last key holds the
+// marker. A late write therefore never lowers it, and no key collects many versions in a bucket.
+// Release 0.4.0 knows only one fixed key, which counts while no ordered key exists.
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "io/store/object_store.h"
 #include "roles/log/replica/replica.h"
 
 namespace kestrel::log {
 
-std::string format_commit_marker_key(std::int64_t log_id);
-// Returns an empty marker if the object is missing or corrupt.
+inline constexpr const char* kOrderedMarkerKeyPrefix = "log/commit-markers/";
+
+// Returns an empty marker if the store has none, kDataLoss if it is corrupt, and kUnknown after an
+// I/O error.
 Result<raft::wire::CommitMarker> read_commit_marker(store::ObjectStore& store, std::int64_t log_id);
 
+// Returns kFailedPrecondition if `store` is an outdated copy, as its marker shows. Take `status`
+// before the call. Whatever trims or deletes on the word of the store must check this first.
+Status check_store_is_current(store::ObjectStore& store, const replica::ReplicaStatus& status);
+
+// Used by one thread, except for get_problem.
 class CommitMarkerUpdater {
  public:
   static constexpr std::chrono::milliseconds kStepInterval{50};
+  // 30 minutes of updates. Some S3 servers refuse more than 1,000 versions of an object.
+  static constexpr int kMaxWritesPerKey = 900;
 
   // `replica` must outlive the updater.
   CommitMarkerUpdater(std::shared_ptr<store::ObjectStore> store, replica::Replica& replica)
@@ -29,21 +41,29 @@ class CommitMarkerUpdater {
   std::string get_problem(Clock::time_point now) const;
 
  private:
-  // Stores `marker`, which has only its voters, if the replica `may_write` and has a later entry.
-  Status update_marker(const replica::ReplicaStatus& status, bool may_write,
-                       raft::wire::CommitMarker marker, Clock::time_point now);
+  // Stores the committed entry, if the replica `may_write` and the stored marker precedes it.
+  Status update_marker(const replica::ReplicaStatus& status, bool may_write, Clock::time_point now);
+  // `stored_keys` are the ordered ones, which need to be listed only if there is no own_key_.
+  Status write_marker(const replica::ReplicaStatus& status, std::vector<std::string> stored_keys);
 
   const std::shared_ptr<store::ObjectStore> store_;
   replica::Replica& replica_;
   Clock::time_point next_read_time_;
+  // The marker_request_id of the last update, and whether it was allowed to write.
+  std::pair<std::uint64_t, bool> last_request_;
   // Consecutive I/O errors of a leader's reads.
   int read_error_count_ = 0;
-  // The voters that the last step tried to store, serialized. Empty if it did not lead.
-  std::string last_voters_;
-  mutable std::mutex mutex_;  // Guards the fields below.
+  // The entry of the last write, unless that failed.
+  raft::EntryId written_entry_;
+  // The ordered key of that write. Empty if the next write needs a new one.
+  std::string own_key_;
+  int own_key_write_count_ = 0;
+  std::uint64_t next_key_sequence_ = 0;
+
+  mutable Mutex mutex_;
   // The start of a leader's first update since the last one that succeeded.
-  std::optional<Clock::time_point> pending_since_;
-  Status last_error_;
+  std::optional<Clock::time_point> pending_since_ ABSL_GUARDED_BY(mutex_);
+  Status last_error_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace kestrel::log

@@ -19,16 +19,17 @@ class CommitMarkerTest : public testing::Test, public LogCluster {
     context.cluster.initial_log_members.resize(1);
   }
 
-  // Returns the marker's key, once its term is at least `min_term`.
+  // Returns the marker's key, once its term is at least `min_term`. The log has no manifest, and so
+  // no feature level that would permit ordered keys.
   std::string wait_for_marker(raft::Term min_term) {
     const std::string prefix = "log/commit-";
     std::string key;
     EXPECT_TRUE(wait_until([&] {
       const auto objects = context.store->list_objects(prefix);
       if (!objects.ok() || objects->empty()) return false;
-      key = objects->front().key;
+      key = objects->back().key;
       const auto marker = read_commit_marker(*context.store, std::stoll(key.substr(prefix.size())));
-      return marker.value().entry().term() >= min_term;
+      return marker.ok() && marker->entry().term() >= min_term;
     }));
     return key;
   }

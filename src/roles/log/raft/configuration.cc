@@ -49,11 +49,14 @@ int count_voters(const wire::Configuration& configuration) {
   return static_cast<int>(std::ranges::count_if(configuration.members(), &wire::Member::is_voter));
 }
 
-bool requires_configured_majority(const wire::Configuration& configuration) {
-  const auto configured_count = std::ranges::count_if(
+int count_configured_replicas(const wire::Configuration& configuration) {
+  return static_cast<int>(std::ranges::count_if(
       list_replicas(configuration),
-      [](const wire::Member* replica) { return replica->is_voter() || replica->is_demoted(); });
-  return count_voters(configuration) / 2 == configured_count / 2;
+      [](const wire::Member* replica) { return replica->is_voter() || replica->is_demoted(); }));
+}
+
+bool requires_configured_majority(const wire::Configuration& configuration) {
+  return count_voters(configuration) / 2 == count_configured_replicas(configuration) / 2;
 }
 
 wire::Member copy_with_vote(wire::Member member, bool is_voter) {

@@ -16,6 +16,8 @@ const wire::Member* find_replica(const wire::Configuration& configuration, const
 std::vector<const wire::Member*> list_replicas(const wire::Configuration& configuration);
 
 int count_voters(const wire::Configuration& configuration);
+// The voters and the demoted replicas. Only an operator's command changes that set.
+int count_configured_replicas(const wire::Configuration& configuration);
 // True if a majority of the voters is also a majority of the voters and the demoted replicas.
 bool requires_configured_majority(const wire::Configuration& configuration);
 

@@ -65,6 +65,7 @@ void Consensus::become_leader() {
   leadership_start_time_ms_ = now_.monotonic_ms;
   pre_votes_.clear();
   votes_.clear();
+  ++marker_request_id_;
   update_followers();
   if (log_.get_last_index() == 0) {
     append_configuration(log_.get_configuration());
@@ -114,6 +115,8 @@ EntryId Consensus::append_as_leader(wire::Entry entry) {
   entry.set_term(term_);
   if (entry.index() == 1) entry.set_creator_feature_level(kFeatureLevel);
   entry.set_time_ms(std::max(entry.time_ms(), get_entry_time_ms()));
+  if (ordered_marker_entry_ > log_.get_recorded_marker_entry())
+    *entry.mutable_marked_entry() = encode_entry_id(ordered_marker_entry_);
   const Term previous_term = log_.get_last_id().term;
   if (previous_term != term_) entry.set_leader_incarnation(options_.incarnation);
   if (has_forced_recovery_between(previous_term, term_) && entry.time_ms() == log_.get_time_ms())
@@ -184,6 +187,9 @@ void Consensus::advance_leader() {
   const Index majority_index =
       get_acknowledged_value(log_.get_durable_index(), &Progress::match_index);
   if (majority_index > commit_index_ && log_.get_id(majority_index).term == term_) {
+    const Index configuration_index = log_.get_configuration_index();
+    if (commit_index_ < configuration_index && configuration_index <= majority_index)
+      ++marker_request_id_;
     commit_index_ = majority_index;
     for (auto& [name, progress] : followers_) progress.is_request_due = true;
   }

@@ -26,6 +26,7 @@ class MembershipTest : public testing::Test {
     std::set<std::string> configured_names;
     bool has_lost_log = false;
     bool reaches_store = true;
+    bool may_write_marker = true;
   };
 
   // Replica "a" becomes the leader.
@@ -70,19 +71,22 @@ class MembershipTest : public testing::Test {
     for (const char name : names) replicas[name].process.reset();
   }
 
-  void update_commit_marker(Consensus& process) {
-    if (process.is_leader() && process.has_commit_in_term()) {
+  void update_commit_marker(Consensus& process, bool may_write) {
+    auto source = MarkerObservation::Source::kRead;
+    if (may_write && process.is_leader() && process.has_commit_in_term()) {
+      source = MarkerObservation::Source::kWriteOfOrderedKey;
       const Log& log = process.get_log();
       *commit_marker.mutable_entry() = encode_entry_id(log.get_id(process.get_commit_index()));
       commit_marker.set_leader_incarnation(log.get_leader_incarnation(process.get_commit_index()));
       *commit_marker.mutable_configuration() = log.get_configuration();
     }
-    process.observe_commit_marker(commit_marker);
+    process.observe_commit_marker({commit_marker, process.get_marker_request_id(), source});
   }
 
   void step_replica(Replica& replica) {
     replica.process->advance_clock(read_clocks());
-    if (uses_commit_marker && replica.reaches_store) update_commit_marker(*replica.process);
+    if (uses_commit_marker && replica.reaches_store)
+      update_commit_marker(*replica.process, replica.may_write_marker);
     Output output = replica.process->take_output();
     for (wire::Message& message : output.messages) messages.push_back(std::move(message));
     for (const LoadRequest& load : output.loads) {
@@ -606,6 +610,14 @@ class MarkerRecoveryTest : public MembershipTest {
     for (const char name : names) replicas[name].reaches_store = reaches_store;
   }
 
+  // As release 0.4.0 does if the store is unreachable.
+  void start_replicas_that_skip_the_marker(const std::string& names) {
+    set_store_access(names, false);
+    uses_commit_marker = false;
+    start_replicas(names);
+    uses_commit_marker = true;
+  }
+
   // Leaves the stopped initial replicas with disks from before "b" and "c" were replaced.
   void replace_and_roll_back_initial_replicas() {
     replace_and_erase_initial_replicas();
@@ -614,16 +626,18 @@ class MarkerRecoveryTest : public MembershipTest {
   }
 
   // Only "a" and "b" commit an entry. The first is then erased, and the second rolled back.
-  void lose_entry_on_two_disks(bool is_marker_updated) {
+  EntryId lose_entry_on_two_disks(bool is_marker_updated) {
     start_cluster("abc");
     const Entries old_entries = replicas['b'].entries;
     stop_replicas("c");
     set_store_access("a", is_marker_updated);
-    ASSERT_TRUE(commits_command());
+    EXPECT_TRUE(commits_command());
+    const EntryId entry = get_consensus('a').get_log().get_last_id();
     stop_replicas("ab");
     run_for(100);
     replicas['a'] = {.has_lost_log = true};
     replicas['b'].entries = old_entries;
+    return entry;
   }
 };
 
@@ -643,17 +657,80 @@ TEST_F(MarkerRecoveryTest, RemovedReplicasFormNoLogWithAnErasedVoterWhoseFileIsO
 
 TEST_F(MarkerRecoveryTest, OldDisksFormNoLogIfOneOfThemReadsTheMarker) {
   replace_and_roll_back_initial_replicas();
-  set_store_access("bc", false);
-  start_replicas("abc");
+  start_replicas_that_skip_the_marker("bc");
+  start_replicas("a");
   EXPECT_FALSE(commits_command());
 }
 
-TEST_F(MarkerRecoveryTest, KnownIssueRemovedReplicasFormALogDuringAStoreOutage) {
+TEST_F(MarkerRecoveryTest, RemovedReplicasFormNoLogDuringAStoreOutage) {
   replace_and_roll_back_initial_replicas();
   set_store_access("abc", false);
   start_replicas("abc");
-  const bool has_second_log = commits_command();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
+  run_for(600'000);
+  EXPECT_FALSE(commits_command());
+}
+
+// "a" and "b" keep running without having seen the removal of "a".
+TEST_F(MarkerRecoveryTest, HalfOfTheVotersThatMissedARemovalCannotStandInForTheMarker) {
+  start_cluster("abcd");
+  should_drop = [](const wire::Message& message) {
+    return message.has_vote_request() && message.sender() != "c";
+  };
+  EXPECT_FALSE(get_consensus('a').remove_member("a").ok());
+  run_for(kSettleTimeMs);
+  const Entries common_entries = replicas['c'].entries;
+  should_drop = [](const wire::Message& message) {
+    return (message.sender() < "c") != (message.recipient() < "c");
+  };
+  ASSERT_OK(get_consensus('c').remove_member("a"));
+  run_for(kSettleTimeMs);
+  ASSERT_OK(get_consensus('c').check_resizing_marked());
+  stop_replicas("cd");
+  run_for(100);
+  should_drop = {};
+  for (const char name : {'c', 'd'})
+    replicas[name] = {.entries = common_entries, .reaches_store = false};
+  start_replicas("cd");
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, MarkerThatWasReadBeforeThePollsEndsNoRecovery) {
+  start_cluster("abc");
+  should_drop = [](const wire::Message& message) { return message.has_poll_response(); };
+  start_replicas("abc");
+  run_for(kSettleTimeMs);
+  set_store_access("abc", false);
+  should_drop = {};
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, SecondAdditionWaitsUntilTheMarkerCoversTheFirst) {
+  start_cluster("abc");
+  replicas['a'].may_write_marker = false;
+  add_replicas("de");
+  EXPECT_EQ(format_configuration(), "abcd/e/");
+  EXPECT_EQ(get_consensus('a').add_member("d", "d").status().code(), StatusCode::kAborted);
+  replicas['a'].may_write_marker = true;
+  run_until_configuration("abcde//");
+}
+
+TEST_F(MarkerRecoveryTest, SecondRemovalWaitsUntilTheMarkerCoversTheFirst) {
+  start_cluster("abcde");
+  replicas['a'].may_write_marker = false;
+  remove_replicas("e");
+  EXPECT_EQ(get_consensus('a').remove_member("d").status().code(), StatusCode::kAborted);
+  replicas['a'].may_write_marker = true;
+  run_for(100);
+  EXPECT_OK(get_consensus('a').remove_member("d"));
+}
+
+TEST_F(MarkerRecoveryTest, DemotionAndReadmissionNeedNoStore) {
+  start_cluster("abcde");
+  set_store_access("abcde", false);
+  stop_replicas("e");
+  run_until_configuration("abcd//e");
+  start_replicas("e");
+  run_until_configuration("abcde//");
 }
 
 TEST_F(MarkerRecoveryTest, OldDisksThatReachItsTermAndIndexAgainLackTheMarkedEntry) {
@@ -665,41 +742,53 @@ TEST_F(MarkerRecoveryTest, OldDisksThatReachItsTermAndIndexAgainLackTheMarkedEnt
   const wire::CommitMarker marker = commit_marker;
   stop_replicas("abc");
   run_for(100);
-  for (auto& [name, replica] : replicas) {
-    replica = {.entries = old_entries[name], .reaches_store = false};
-  }
+  for (auto& [name, replica] : replicas) replica = {.entries = old_entries[name]};
+  commit_marker.Clear();  // The store is as old as the disks.
   start_replicas("abc");
   for (int count = 0; count < 4; ++count) ASSERT_TRUE(commits_command());
   ASSERT_TRUE(get_consensus('a').get_log().contains(get_entry_id(marker.entry())));
-  get_consensus('a').observe_commit_marker(marker);
+  get_consensus('a').observe_commit_marker({marker});
   EXPECT_TRUE(get_consensus('a').lacks_marked_entry());
 }
 
-TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasNeedsNoStore) {
+// The replicas cannot distinguish this from old images of an earlier membership.
+TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasWaitsForTheStoreOrAnOperator) {
+  start_cluster("abc");
+  for (const bool is_forced : {false, true}) {
+    const EntryId expected_entry = get_consensus('a').get_log().get_last_id();
+    set_store_access("abc", false);
+    start_replicas("abc");
+    EXPECT_FALSE(commits_command());
+    is_forced ? force_recovery("abc") : set_store_access("abc", true);
+    EXPECT_TRUE(commits_command());
+    EXPECT_TRUE(get_consensus('a').get_log().contains(expected_entry));
+  }
+}
+
+TEST_F(MarkerRecoveryTest, RestartOfAMinorityNeedsNoStore) {
   start_cluster("abc");
   set_store_access("abc", false);
-  start_replicas("abc");
+  replicas['a'] = {.has_lost_log = true};
+  should_drop = [](const wire::Message& message) { return message.has_vote_request(); };
+  start_replicas("a");
+  run_for(kSettleTimeMs);
+  EXPECT_FALSE(get_consensus('a').is_recovering());
+}
+
+TEST_F(MarkerRecoveryTest, RestartOfHalfOfASealedConfigurationNeedsNoStore) {
+  start_sealed_cluster();
+  set_store_access("abcd", false);
+  start_replicas("ab");
   EXPECT_TRUE(commits_command());
 }
 
-// The replicas cannot distinguish this from old images of an earlier membership.
-TEST_F(MarkerRecoveryTest, RestartAfterAReplacementAndALongStopNeedsNoStore) {
-  start_cluster("abc");
-  add_replicas("d");
-  remove_replicas("c");
-  stop_replicas("abcd");
-  run_for(100);
-  time_ms += 86'400'000;
-  set_store_access("abd", false);
-  start_replicas("abd");
-  EXPECT_TRUE(commits_command());
-}
-
-TEST_F(MarkerRecoveryTest, ErasedVoterOfTwoNeedsNoStore) {
+TEST_F(MarkerRecoveryTest, ErasedVoterOfTwoWaitsForTheStore) {
   start_cluster("ab");
   replicas['b'] = {.has_lost_log = true};
   set_store_access("ab", false);
   start_replicas("b");
+  EXPECT_FALSE(commits_command());
+  set_store_access("b", true);
   EXPECT_TRUE(commits_command());
 }
 
@@ -720,16 +809,19 @@ TEST_F(MarkerRecoveryTest, EmptyDiskBesideOldDiskRecoversOnlyByForce) {
 TEST_F(MarkerRecoveryTest, RollbackOfEveryDiskIsDetectedByOneReplica) {
   lose_entry_on_two_disks(/*is_marker_updated=*/true);
   replicas['a'] = {.entries = replicas['b'].entries};
-  set_store_access("bc", false);
-  start_replicas("abc");
+  start_replicas_that_skip_the_marker("bc");
+  start_replicas("a");
   EXPECT_FALSE(commits_command());
 }
 
-TEST_F(MarkerRecoveryTest, KnownIssueEmptyDiskBesideOldDiskLosesEntryAfterTheMarker) {
-  lose_entry_on_two_disks(/*is_marker_updated=*/false);
+// A documented limit: no acknowledgement waits for the marker.
+TEST_F(MarkerRecoveryTest, LossOfAMajorityOfDisksGoesUnnoticedForEntriesAfterTheMarker) {
+  const EntryId lost_entry = lose_entry_on_two_disks(/*is_marker_updated=*/false);
+  const EntryId marked_entry = get_entry_id(commit_marker.entry());
   start_replicas("abc");
-  const bool is_entry_lost = commits_command();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_entry_lost), "is_entry_lost");
+  ASSERT_TRUE(commits_command());
+  EXPECT_TRUE(get_consensus('a').get_log().contains(marked_entry));
+  EXPECT_FALSE(get_consensus('a').get_log().contains(lost_entry));
 }
 
 TEST_F(MarkerRecoveryTest, SoleVoterGetsAPeerOnlyAfterTheMarkerHasPassedItsOldDisks) {

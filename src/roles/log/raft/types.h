@@ -69,6 +69,17 @@ struct LoadRequest {
   bool is_recovery_copy = false;
 };
 
+// A commit marker that the driver has read from the store, or made durable there.
+struct MarkerObservation {
+  // A deposed leader can overwrite the fixed key with an earlier marker, but not an ordered key.
+  enum class Source { kRead, kWriteOfFixedKey, kWriteOfOrderedKey };
+
+  wire::CommitMarker marker;  // Empty if the store has none.
+  // Consensus::get_marker_request_id before the store was accessed.
+  std::uint64_t request_id = 0;
+  Source source = Source::kRead;
+};
+
 struct ConfirmedRead {
   std::uint64_t read_id = 0;
   Index commit_index = 0;

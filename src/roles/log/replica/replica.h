@@ -41,6 +41,8 @@ struct ReplicaOptions {
   std::uint32_t min_peer_feature_level = 0;
   // From this required level on, see raft::Consensus::allow_sealing and allow_sole_voter.
   std::uint32_t sealing_feature_level = UINT32_MAX;
+  // From this required level on, the commit marker is stored under ordered keys.
+  std::uint32_t ordered_marker_feature_level = 0;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
   // Addresses by member name. These, and those in `initial_members`, override the ones in the log.
@@ -104,6 +106,12 @@ struct ReplicaStatus {
   raft::Incarnation leader_incarnation = 0;  // Of the term of committed_entry.
   // The entry of the last observed commit marker, unless the log lacks it.
   std::optional<raft::EntryId> verified_marker_entry;
+  // For these three, see the getters of raft::Consensus.
+  std::uint64_t marker_request_id = 0;
+  raft::EntryId min_marker_entry;
+  bool is_store_outdated = false;
+  // See ReplicaOptions::ordered_marker_feature_level.
+  bool uses_ordered_marker_keys = false;
   std::uint64_t log_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
   // On the leader: its own disk is low, or that of a voter that answers. The
@@ -151,16 +159,17 @@ class Replica {
   // Adds a standby, or changes a member's address. `done` runs when that is committed. The leader
   // makes a standby a voter once it has caught up, and drops one that neither answers nor is added
   // again for 10 s. Both methods are idempotent, and return kAborted while another membership
-  // change is uncommitted.
+  // change is uncommitted. For a voter, they also return kAborted until the commit marker covers
+  // the last addition or removal, including their own: repeat them until they succeed.
   virtual void add_member(std::string name, std::string address, StatusCallback done) = 0;
   virtual void remove_member(std::string name, StatusCallback done) = 0;
   // Operator override, once a majority of the voters have it: ends recovery with the most
   // up-to-date log among the members that answer, without waiting for the others. Loses
-  // acknowledged writes if only those others hold them.
+  // acknowledged writes if only those others hold them. Also accepts an outdated store.
   virtual void force_recovery() = 0;
   // Reports the stored marker of the log `log_id`; see raft::Options::uses_commit_marker. A leader
   // whose log lacks the marker's entry stops with an error.
-  virtual void observe_commit_marker(std::int64_t log_id, raft::wire::CommitMarker marker) = 0;
+  virtual void observe_commit_marker(std::int64_t log_id, raft::MarkerObservation observation) = 0;
   // A client is searching for the leader. A leader that no client reaches meanwhile resigns.
   virtual void report_waiting_client() = 0;
   // A client reaches this replica but no leader. If that lasts, the leader resigns although other

@@ -1,0 +1,24 @@
+# The commit marker exhausted a bucket's object versions
+
+**How it was known.** An independent model tester lowered MinIO's limit to 10 versions per object. The leader overwrote one
+key every 2 s, so the marker stopped and the status showed a lasting `store_error`. At a limit of 10,000, that takes 5.6 hours.
+Object Lock prevents the expiry of old versions.
+
+The single key had a second fault. A deposed leader's late write could lower the marker, which recovery
+[now depends on](recovery-waits-for-marker.md).
+
+| Option | Keys a day (calculated) | Verdict |
+|---|---|---|
+| Document the restriction | 0 | No fix |
+| Alternate among a few fixed keys | 0 | Only delays the limit |
+| A new key for each update | 43,200 | Never lowered, but each listing would skip all those delete markers |
+| A key per term, replaced after 900 writes or any error | 48 | **Chosen** |
+
+Keys sort by term and sequence, and the last one counts. Changing the key after an error covers every lower version limit
+without knowing the server's error codes. It also keeps a write that timed out from replacing a later one. A leader lists the keys
+only when it begins one, so a steady update is still one read and one write. Readers need a listing, which the log's policy already allows.
+
+Release 0.4.0 reads only the fixed key, so leaders keep writing that below feature level 4. It is never deleted.
+
+**Tests.** `NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted`, `AdvancesInABucketWithALowerVersionLimit`,
+`LateWriteOfAnEarlierLeaderDoesNotLowerIt` and `FixedMarkerKeyTest`.
