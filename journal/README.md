@@ -37,6 +37,7 @@ are single runs on a loaded machine, and show only large effects.
 - [id-directory](id-directory.md): Lookups by ID without asking every partition
 - [recall-suite](recall-suite.md): Measuring recall on many data shapes
 - [recall-monitor](recall-monitor.md): Recall that a cluster measures itself
+- [cell-design](cell-design.md): Cells with short codes and true bounds
 
 ## Serving
 
@@ -111,6 +112,7 @@ are single runs on a loaded machine, and show only large effects.
 - [review-before-0.3.0](review-before-0.3.0.md): Review of the tests, code and documented limits that changed since 0.2.0
 - [final-checks](final-checks.md): The large runs before release 0.2.0
 - [continuous-integration](continuous-integration.md): The duration of CI
+- [halving-ci](halving-ci.md): Halving the duration of CI
 
 ## Measurements
 
@@ -287,3 +289,9 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [k2-log-permit](k2-log-permit.md): K2: only a command permits a new log
 - [key-rotation](key-rotation.md): A rotation keeps the key's identity
 - [merchant-scans](merchant-scans.md): A late deletion of a merchant is a scan
+- [commit-marker-keys](commit-marker-keys.md): The commit marker exhausted a bucket's object versions
+- [d2-safe-defaults](d2-safe-defaults.md): D2 to D4: defaults of restore and deployment
+- [l11-claims-without-conditional-writes](l11-claims-without-conditional-writes.md): L11: claims on a store without conditional writes
+- [partial-lookups-and-listening](partial-lookups-and-listening.md): Partial name lookups, and the addresses on which a node listens
+- [recovery-waits-for-marker](recovery-waits-for-marker.md): Removed replicas formed a second log during a store outage
+- [s3-signed-host](s3-signed-host.md): The signed host differed from the one that a proxy passed on
