@@ -23,6 +23,16 @@ after, so the gain of the scheduling changes is not measured.
 
 The unity builds needed about 40 renamed constants and one renamed alias. No function had a duplicate.
 
+The first records of durations came from these runs. Those of the TSan and release unit tests were
+scaled from ASan's, until `make record-schedule` replaces them.
+
+## What remains
+
+The 1,491 unit tests pass in the ASan unity build, and take 65 core-minutes. With the release build's
+82, the figures above and guesses for the TSan, simulation, Spin and fault stages, the run needs about
+580 core-minutes. That is 18 minutes on 32 cores that are never idle, and tests with time bounds need
+idle cores. The extrapolated duration is therefore 22 to 25 minutes, which misses the limit of 20.
+
 ## What clang-tidy sees in a unit
 
 The sources become included files, so `HeaderFilterRegex` had to match `*.cc`; without that, every
@@ -45,7 +55,7 @@ Classifying whole files would have been simpler, but many files have one such te
 
 | Option | Measured | Reason |
 |---|---|---|
-| A precompiled header in the release build | 4.2 to 3.2 s for one file (review: 47 to 35 for a library). It takes 8.4 s and 165 MB for each set of flags. ccache caches nothing unless `pch_defines` and `time_macros` are ignored, and then hits across checkouts | It would save about 40 s on 32 cores, extrapolated. But the release build is the only one left that detects a missing include. This is the next change to make if the run exceeds its limit |
+| A precompiled header in the release build | 4.2 to 3.2 s for one file (review: 47 to 35 for a library). It takes 8.4 s and 165 MB for each set of flags. ccache caches nothing unless `pch_defines` and `time_macros` are ignored, and then hits across checkouts | It would save about 40 s on 32 cores, extrapolated. But the release build is the only one left that detects a missing include. It remains the next change to make, with unity builds of the release tests, a third of that build |
 | `--param ggc-min-heapsize=1048576` | 4.2 to 3.8, 8.7 to 9.0 and 11.1 to 7.5 s | Too noisy to justify new flags |
 | Make's jobserver as the pool | | Ninja 1.11 does not support it. The pool is a set of file locks, which compilers enter through `CCACHE_PREFIX`, so the build commands are unchanged |
 | Unit and Python tests inside the pool | | Their timeouts assume that no build runs beside them |
