@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+RUN_IN_POOL = Path(__file__).resolve().parents[1] / "scripts/run_in_pool.py"
 # Every step of the models is global, so partial-order reduction would only cost time.
 VERIFIER_MACROS = ["-DSAFETY", "-DNOFAIR", "-DNOREDUCE", "-DMEMLIM=9000"]
 
@@ -168,7 +169,7 @@ def run_check(check: Check) -> bool:
             ["gcc", "-O2", "-w", *VERIFIER_MACROS, "-o", "pan", "pan.c"],
             ["./pan", "-n", "-w25", "-m3000000"],
         ):
-            output = subprocess.check_output(command, cwd=directory, text=True)
+            output = subprocess.check_output([RUN_IN_POOL, *command], cwd=directory, text=True)
     if check.removed_rule:
         is_expected = "assertion violated" in output
     else:
@@ -189,7 +190,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--large", action="store_true", help="use larger bounds (9 GB of memory)")
     is_large = parser.parse_args().large
-    with ThreadPoolExecutor(1 if is_large else min(os.cpu_count() or 1, 8)) as executor:
+    with ThreadPoolExecutor(1 if is_large else min(len(os.sched_getaffinity(0)), 8)) as executor:
         results = list(executor.map(run_check, LARGE_CHECKS if is_large else CHECKS))
     return 0 if all(results) else 1
 
