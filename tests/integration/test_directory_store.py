@@ -85,7 +85,10 @@ def test_missing_files_are_reported_until_they_return(start_cluster, tmp_path):
 
     def is_reported():
         problems = cluster.gateway.get_status()["problems"]
-        return any("incomplete_segments" in problem["message"] for problem in problems)
+        return any(
+            "incomplete_segments" in problem["message"] and "outdated copy" in problem["message"]
+            for problem in problems
+        )
 
     builds_directory = cluster.directory / "store/builds"
     builds_directory.rename(tmp_path / "moved")

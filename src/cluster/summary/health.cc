@@ -83,7 +83,9 @@ void add_corruption_problems(const pb::NodeStatus& node, std::vector<Problem>& p
   for (const char* name : kCorruptionMetrics) {
     const auto metric = node.metrics().find(name);
     if (metric == node.metrics().end() || metric->second <= 0) continue;
-    problems.push_back({kCorruption, fmt::format("{}: {}={}", node.name(), name, metric->second)});
+    problems.push_back(
+        {kCorruption, fmt::format("{}: {}={}: the object store is damaged, or is an outdated copy",
+                                  node.name(), name, metric->second)});
   }
 }
 
