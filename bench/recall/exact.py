@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 from .corpus import Corpus, Ids, Vectors
 
 TIE_TOLERANCE = 1e-5
+# The precision of stored vectors: no search can order two scores that differ by less.
+BEST_MATCH_TOLERANCE = 1e-4
 SCORE_BLOCK_BYTES = 1 << 30
 
 Scores = NDArray[np.float32]
@@ -53,8 +55,12 @@ def find_nearest_products(corpus: Corpus, scores: Scores, limit: int) -> Truth:
             break
         rank *= 4
 
-    def find_tied_products(rank: int) -> Ids:
-        bound = scores[ranked_rows[rank]] - TIE_TOLERANCE if len(ranked_rows) else np.inf
+    def find_tied_products(rank: int, tolerance: float) -> Ids:
+        bound = scores[ranked_rows[rank]] - tolerance if len(ranked_rows) else np.inf
         return np.unique(corpus.product_ids[scores >= bound])
 
-    return Truth(ranked_rows, find_tied_products(-1), find_tied_products(0))
+    return Truth(
+        ranked_rows,
+        find_tied_products(-1, TIE_TOLERANCE),
+        find_tied_products(0, BEST_MATCH_TOLERANCE),
+    )

@@ -10,8 +10,6 @@
 namespace kestrel::search_cost {
 namespace {
 
-constexpr float kTieTolerance = 1e-4F;
-
 const std::map<std::string, Method> kMethodsByName = {{"hits", Method::kHits},
                                                       {"one-step", Method::kOneStep},
                                                       {"two-steps", Method::kTwoSteps},
@@ -47,16 +45,6 @@ Status measure_cases(std::span<const Case> cases, MeasuredIndex measured,
       sum += get_value(answers[index], cases[index].expected_hits);
     return sum / cases.size();
   };
-  const auto compute_recall = [](const Answer& answer, std::span<const index::Hit> expected) {
-    if (expected.empty()) return 1.0;
-    const double found_count = std::ranges::count_if(answer.hits, [&](const index::Hit& hit) {
-      return hit.score >= expected.back().score - kTieTolerance;
-    });
-    return found_count / expected.size();
-  };
-  const auto lacks_best_match = [](const Answer& answer, std::span<const index::Hit> expected) {
-    return !expected.empty() && answer.hits.at(0).score < expected[0].score - kTieTolerance;
-  };
   fmt::print(R"({{"class": "{}", "method": "{}", "cpu_us": {:.0f}, "charged_us": {:.0f}, )"
              R"("distances": {:.0f}, "reads": {:.1f}, "second_steps": {:.2f}, "recall": {:.4f}, )"
              R"("missing_best_share": {:.4f}}})"
@@ -67,7 +55,8 @@ Status measure_cases(std::span<const Case> cases, MeasuredIndex measured,
              compute_mean([](auto& answer, auto&) { return answer.statistics.distance_count; }),
              compute_mean([](auto& answer, auto&) { return answer.statistics.page_read_count; }),
              compute_mean([](auto& answer, auto&) { return answer.has_second_step; }),
-             compute_mean(compute_recall), compute_mean(lacks_best_match));
+             compute_mean(std::mem_fn(&Answer::compute_recall)),
+             compute_mean(std::mem_fn(&Answer::lacks_best_match)));
   std::fflush(stdout);
   return {};
 }

@@ -12,6 +12,8 @@ namespace {
 
 using index::SearchGoal;
 
+constexpr float kRecallTolerance = 1e-5F;
+constexpr float kBestMatchTolerance = 1e-4F;
 constexpr float kPlantedDistanceShare = 0.95F;
 constexpr double kPlantedOffsetStep = 0.01;
 constexpr std::size_t kMaxNamedMerchantCount = 20;
@@ -54,7 +56,7 @@ class QueryGenerator {
     std::vector<MerchantId> ids(1 + generator_() % kMaxNamedMerchantCount);
     for (MerchantId& id : ids) id = synthetic::get_merchant_id(generator_() % corpus_row_count_);
     std::ranges::sort(ids);
-    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
     return ids;
   }
 
@@ -90,6 +92,18 @@ class QueryGenerator {
 };
 
 }  // namespace
+
+double Answer::compute_recall(std::span<const index::Hit> expected_hits) const {
+  if (expected_hits.empty()) return 1;
+  const double found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
+    return hit.score >= expected_hits.back().score - kRecallTolerance;
+  });
+  return found_count / expected_hits.size();
+}
+
+bool Answer::lacks_best_match(std::span<const index::Hit> expected_hits) const {
+  return !expected_hits.empty() && hits.at(0).score < expected_hits[0].score - kBestMatchTolerance;
+}
 
 Result<Answer> search_index(MeasuredIndex measured, const Query& query, Method method) {
   MerchantFilter visibility = dataset::SampledMerchantFilter(query.visible_share);

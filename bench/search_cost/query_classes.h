@@ -1,7 +1,6 @@
 // The classes of the mixed peak, and planted matches, as searches of one dense partition.
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "dataset/ground_truth.h"
@@ -24,6 +23,10 @@ struct Query {
 };
 
 struct Answer {
+  // Scores within 0.00001 tie for the recall, and within 0.0001 for the best match.
+  double compute_recall(std::span<const index::Hit> expected_hits) const;
+  bool lacks_best_match(std::span<const index::Hit> expected_hits) const;
+
   std::vector<index::Hit> hits;
   index::SearchStatistics statistics;
   index::WorkUnits work = 0;

@@ -27,5 +27,26 @@ TEST(PlantedMatchesTest, SelectionIgnoresOnlyOneRow) {
   EXPECT_EQ(select_match_level(levels), 2);
 }
 
+// Every row needs `required_effort`. A search for the best match is cheap up to `max_cheap_effort`.
+float calibrate_effort(float required_effort, float max_cheap_effort) {
+  const std::vector<Vector> rows = {{1}, {0, 1}};
+  const auto search_index = [&](const SearchQuery& query, float match_effort, SearchTarget& target,
+                                HitCollector& hits) {
+    const bool seeks_match = query.goal == SearchGoal::kBestMatch;
+    target.status =
+        charge_work(query, seeks_match ? kCheapMatchWork * match_effort / max_cheap_effort : 0);
+    if (seeks_match && match_effort >= required_effort) hits.add_hit({.score = query.vector[0]});
+  };
+  return select_match_effort(
+      std::vector(kPlantedRowCount, plant_row(rows, 0, UINT64_MAX, search_index)));
+}
+
+TEST(PlantedMatchesTest, EffortIsTheHighestCheapOneUnlessTheRowsNeedMore) {
+  EXPECT_EQ(calibrate_effort(0.5F, 10), 1);
+  EXPECT_NEAR(calibrate_effort(0.5F, 0.8F), 0.76F, 0.04F);
+  EXPECT_NEAR(calibrate_effort(0.5F, 0.01F), 0.525F, 0.025F);
+  EXPECT_NEAR(calibrate_effort(2, 0.01F), 2.1F, 0.1F);
+}
+
 }  // namespace
 }  // namespace kestrel::index

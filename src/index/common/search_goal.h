@@ -7,10 +7,14 @@
 
 namespace kestrel::index {
 
-// Returns `query`, with a min_score above the best score of `hits` if its goal is kBestMatch.
+// Returns `query`, with a min_score just below the best score of `hits` if its goal is kBestMatch.
 inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
-  if (query.goal == SearchGoal::kBestMatch && std::isfinite(hits.get_best_score()))
-    query.min_score = std::max(query.min_score, std::nextafter(hits.get_best_score(), INFINITY));
+  // Without a near match, the other hits lie within this multiple of the best one's squared
+  // distance. The search passes them anyway, and meets those that lie apart as a best match does.
+  constexpr float kMaxSquaredDistanceRatio = 1.5F;
+  if (query.goal != SearchGoal::kBestMatch) return query;
+  const float distance = std::max(1 - hits.get_best_score(), 0.0F);
+  query.min_score = std::max(query.min_score, 1 - kMaxSquaredDistanceRatio * distance);
   return query;
 }
 

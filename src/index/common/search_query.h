@@ -28,7 +28,8 @@ struct ReadView {
 enum class SearchGoal : std::uint8_t {
   kHitsAndBestMatch,
   kHits,
-  // Adds only rows that score above HitCollector::get_best_score() at the start of the search.
+  // Seeks a row above HitCollector::get_best_score(). It also adds the rows nearly as good that it
+  // meets, which the caller may already have, but does not search for those.
   kBestMatch,
 };
 

@@ -372,9 +372,12 @@ bool GraphSearch::start_match_walk() {
   if (is_seeking_match_ || match_effort_ == 0) return false;
   // Outside a tight cluster, a match is as far from other nodes as the query is.
   match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
-  // If photos differ in the query's direction, the other hits need the longer walk too.
-  if (matcher_.get_query().goal == index::SearchGoal::kHits && estimate_match_offset() == 0)
+  // If photos differ in the query's direction, the other hits need the full walk too.
+  if (estimate_match_offset() > 0) {
+    match_effort_ = std::max(match_effort_, matcher_.get_query().effort);
+  } else if (matcher_.get_query().goal == index::SearchGoal::kHits) {
     return false;
+  }
   is_seeking_match_ = true;
   update_limits();
   min_deferring_gain_ = 0;

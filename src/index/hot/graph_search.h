@@ -102,7 +102,7 @@ class GraphSearch {
   Lease<graph::GraphWalk> walk_;
   Lease<Buffers> buffers_;
   CandidateQueue queue_;
-  const float match_effort_;
+  float match_effort_;
   const Calibration calibration_;
   float margin_ = 0;  // The calibrated margin for the current bound.
   std::uint8_t scanned_layer_ = graph::kLayerCount;

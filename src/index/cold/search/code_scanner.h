@@ -55,6 +55,8 @@ class CodeScanner {
   // Must precede a choice of pages.
   void flush_nodes();
 
+  void set_best_hit_offset_share(float share) { margins_.best_hit_offset_share = share; }
+
   // The largest distance of a scored member from its node. Not squared.
   float get_max_scored_offset() const { return max_scored_offset_; }
   std::uint64_t get_code_count() const { return code_count_; }
@@ -155,7 +157,7 @@ class CodeScanner {
   const ResidentSections& resident_;
   const Codebook& codebook_;
   const simd::FixedPointVector rotated_query_;
-  const MarginFactors margins_;
+  MarginFactors margins_;
   const float min_deviation_count_;  // Of the first stage. Positive only for a later page.
   const SegmentFilter& filter_;
   CandidateSource& source_;

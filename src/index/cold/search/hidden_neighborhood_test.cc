@@ -2,46 +2,12 @@
 
 #include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
+#include "support/mixed_dataset.h"
 
 namespace kestrel::cold {
 namespace {
 
 constexpr std::size_t kQueryCount = 400;
-
-// The photos of one in `interval` products differ along the last axis, and those of the others in
-// all directions. The queries lie far out on that axis, and show no stored product. Garments of one
-// cluster vary mostly along the first axes.
-dataset::Dataset make_mixed_dataset(std::size_t interval, double spread = 0.2,
-                                    double query_offset = 1) {
-  constexpr std::size_t kProductCount = 12'000;
-  constexpr std::size_t kClusterCount = 25;
-  const auto make_garment = [](std::size_t index, double offset) {
-    const Vector center = perturb_vector({}, 1, ~(index % kClusterCount));
-    const Vector noise = perturb_vector({}, 1, index);
-    std::array<double, kDimension> components{};
-    for (std::size_t axis = 0; axis < kDimension; ++axis)
-      components[axis] = noise[axis] * std::pow(0.9, axis);
-    const Vector direction = normalize_vector(components).value();
-    for (std::size_t axis = 0; axis < kDimension; ++axis)
-      components[axis] = 0.75 * center[axis] + 0.65 * direction[axis];
-    components.back() = offset;
-    return normalize_vector(components).value();
-  };
-  std::mt19937_64 generator(1);
-  std::normal_distribution<double> offsets(0, spread);
-  dataset::Dataset data{.rows = make_rows(4 * kProductCount)};
-  for (ImageRow& row : data.rows) {
-    row.product_id = row.image_id / 4;
-    row.merchant_id = 1;
-    const bool is_aligned = row.product_id / kClusterCount % interval == 0;
-    row.vector = encode_half_vector(
-        perturb_vector(make_garment(row.product_id, is_aligned ? offsets(generator) : 0),
-                       is_aligned ? 0.03 : 0.3, kProductCount + kQueryCount + row.image_id));
-  }
-  for (std::size_t index = 0; index < kQueryCount; ++index)
-    data.queries.push_back(make_garment(kProductCount + index, query_offset));
-  return data;
-}
 
 class HiddenNeighborhoodTest : public ColdSegmentFixture {
  protected:
@@ -125,16 +91,17 @@ TEST_F(HiddenNeighborhoodTest, KnownIssueOutliersTowardAFarQueryAreInUnscannedCe
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
 }
 
-// Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.
-TEST_F(HiddenNeighborhoodTest, KnownIssueStoredPrecisionReordersNearlyEqualScores) {
-  std::vector<ImageRow> rows = make_rows(200);
+// The scores of a pair of photos differ by 0.00003 in float32, or in every second pair by just over
+// the documented tolerance of 0.0001.
+TEST_F(HiddenNeighborhoodTest, StoredPrecisionReordersOnlyScoresWithinTheTolerance) {
+  std::vector<ImageRow> rows = make_rows(400);
   std::vector<Vector> queries;
   for (std::size_t index = 0; index < rows.size(); index += 2) {
     const Vector query = queries.emplace_back(perturb_vector({}, 1, index));
     for (const std::size_t rank : {0, 1}) {
       const Vector other = perturb_vector({}, 1, ~(index + rank));
       const double overlap = compute_dot_product(query, other);
-      const double score = 0.9 - 0.00003 * rank;
+      const double score = 0.9 - (index % 4 == 0 ? 0.00003 : 0.000101) * rank;
       const double weight = std::sqrt((1 - score * score) / (1 - overlap * overlap));
       std::array<double, kDimension> components{};
       for (std::size_t axis = 0; axis < kDimension; ++axis)
@@ -144,13 +111,14 @@ TEST_F(HiddenNeighborhoodTest, KnownIssueStoredPrecisionReordersNearlyEqualScore
     }
   }
   add_segment(rows);
-  std::size_t miss_count = 0;
+  std::array<std::size_t, 2> reordered_counts{};
   for (std::size_t index = 0; index < queries.size(); ++index) {
     const ImageId image_id = search_index(make_query(queries[index])).at(0).image_id;
     ASSERT_EQ(image_id / 2, index);
-    miss_count += image_id % 2;
+    reordered_counts[index % 2] += image_id % 2;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
+  EXPECT_GT(reordered_counts[0], 0);
+  EXPECT_EQ(reordered_counts[1], 0);
 }
 
 }  // namespace

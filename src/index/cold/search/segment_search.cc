@@ -66,7 +66,10 @@ float get_offset_share(float match_effort) { return match_effort * match_effort;
 
 MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive, float match_effort) {
   if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor, 1};
-  return {get_scan_effort(query), query.effort, get_offset_share(match_effort)};
+  // The cells of the hits are few, so they get the whole inequality. It serves the later hits too.
+  const bool has_whole_offsets = match_effort > 0 && query.goal != index::SearchGoal::kBestMatch;
+  return {get_scan_effort(query), query.effort,
+          has_whole_offsets ? 1 : get_offset_share(match_effort)};
 }
 
 // The state of one target in one pass.
@@ -253,7 +256,11 @@ class Search {
   bool start_match_scan() {
     if (query_.goal == index::SearchGoal::kHits) return false;
     bool is_new = false;
-    for (SegmentSearch& segment : segments_) is_new |= !std::exchange(segment.seeks_match, true);
+    for (SegmentSearch& segment : segments_) {
+      is_new |= !std::exchange(segment.seeks_match, true);
+      if (!segment.is_exhaustive)
+        segment.scanner.set_best_hit_offset_share(get_offset_share(segment.match_effort));
+    }
     return is_new;
   }
 

@@ -1,0 +1,57 @@
+// Guards the cost of a search by its counted work, which does not depend on the machine's load.
+#include "index_pair.h"
+
+namespace kestrel::search_cost {
+namespace {
+
+struct ExpectedWork {
+  Tier tier;
+  bool has_match;
+  Method method;
+  std::optional<float> match_effort;  // Replaces the calibrated one.
+  double mean_work;
+};
+
+// A change that moves one of these needs the cost check of docs/index-performance.md.
+constexpr ExpectedWork kExpectedWork[] = {
+    {Tier::kHot, true, Method::kHits, {}, 28'300},
+    {Tier::kHot, false, Method::kHits, {}, 34'100},
+    {Tier::kHot, true, Method::kTwoSteps, {}, 77'200},
+    {Tier::kHot, false, Method::kTwoSteps, {}, 381'800},
+    {Tier::kCold, true, Method::kHits, {}, 273'200},
+    {Tier::kCold, false, Method::kHits, {}, 572'300},
+    {Tier::kCold, true, Method::kTwoSteps, {}, 432'500},
+    {Tier::kCold, false, Method::kTwoSteps, {}, 1'952'200},
+    // At the calibrated effort, the search without a match reads most of so small a slice. A wider
+    // radius shows only at a lower one.
+    {Tier::kHot, true, Method::kTwoSteps, 0.4F, 43'000},
+    {Tier::kHot, false, Method::kTwoSteps, 0.4F, 198'300},
+    {Tier::kCold, true, Method::kTwoSteps, 0.4F, 306'900},
+    {Tier::kCold, false, Method::kTwoSteps, 0.4F, 884'900},
+};
+
+TEST(SearchWorkTest, WorkOnADenseSliceStaysWithinATenth) {
+  const dataset::Dataset data =
+      dataset::make_dense_partition(synthetic::Corpus::kReference, 10'000'000,
+                                    {.row_count = 100'000, .query_count = 500})
+          .value();
+  // With one thread, the builds are deterministic.
+  IndexPair indexes(data.rows, /*thread_count=*/1);
+  for (const ExpectedWork& expected : kExpectedWork) {
+    if (expected.match_effort) indexes.set_match_effort(*expected.match_effort);
+    double work = 0;
+    std::size_t search_count = 0;
+    for (std::size_t index = 0; index < data.queries.size(); ++index) {
+      if (dataset::has_match(index) != expected.has_match) continue;
+      const Query query{.vector = data.queries[index]};
+      work += search_index(indexes.get_index(expected.tier), query, expected.method).value().work;
+      ++search_count;
+    }
+    // A fall fails too, so that the table follows each gain.
+    EXPECT_NEAR(work / search_count, expected.mean_work, expected.mean_work / 10)
+        << "row " << &expected - kExpectedWork << " of kExpectedWork";
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::search_cost
