@@ -145,6 +145,7 @@ void LogChecker::check_response(raft::Index index, const std::string& response,
   pb::AppendResponse parsed_response;
   if (!command.ParseFromString(applied_entries_[index - 1].command)) return;
   parsed_response.ParseFromString(response);
+  deletion_checker_.check_entry(command, parsed_response, new_records_, counters);
   version_checker_.check_entry(command, parsed_response, std::exchange(new_records_, {}), counters);
 }
 

@@ -6,6 +6,7 @@
 #include "cluster/proto/record.pb.h"
 #include "roles/log/raft/consensus.h"
 #include "roles/log/replica/state_machine.h"
+#include "simulation/late_deletions.h"
 #include "simulation/simulated_file_system.h"
 #include "simulation/versioned_writes.h"
 
@@ -38,6 +39,7 @@ class LogChecker {
   // majority of the voters. Those that have lost state are excused until they recover.
   void check_retention(LogPosition archived_position, const DiskLookup& find_disk) const;
 
+  const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
   // The highest commit index that any replica has had.
   raft::Index get_commit_index() const { return commits_.size(); }
   LogPosition get_last_position() const { return records_.empty() ? 0 : records_.rbegin()->first; }
@@ -64,6 +66,7 @@ class LogChecker {
   std::vector<std::string> responses_;
   std::vector<pb::Record> new_records_;  // Since the last of responses_.
   VersionChecker version_checker_;
+  DeletionChecker deletion_checker_;
 };
 
 }  // namespace kestrel::simulation

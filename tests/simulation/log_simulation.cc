@@ -46,9 +46,13 @@ class LogSimulation {
     context_.store = std::make_shared<ownership::OwnedStore>(log_.store, kClusterId);
   }
 
+  void enable_late_deletions() {
+    deletion_client_.emplace(scheduler_, log_.get_checker().get_deletion_checker());
+  }
+
   Counters run_simulation() {
     check_property(ownership::issue_log_permit(*context_.store).ok(), "cannot issue a permit");
-    if (scheduler_.draw_percent(25)) write_backup();
+    if (!deletion_client_ && scheduler_.draw_percent(25)) write_backup();
     scheduler_.repeat_task(has_long_silence_ ? 400 : scheduler_.draw_option({20, 100, 400}),
                            [this] { send_requests(); });
     scheduler_.repeat_task(200, [this] { read_random_records(); });
@@ -69,6 +73,12 @@ class LogSimulation {
       write.mutable_delete_images()->add_ids(scheduler_.draw_bits());
     }
     return write;
+  }
+
+  pb::Write draw_client_write() {
+    if (deletion_client_) return deletion_client_->draw_write();
+    const bool is_versioned = has_versioned_writes_ && scheduler_.draw_percent(50);
+    return is_versioned ? draw_versioned_write(scheduler_) : draw_write();
   }
 
   // Leaves the store as `kestrel restore` does.
@@ -139,8 +149,7 @@ class LogSimulation {
         continue;
       }
       pb::LogCommand command;
-      const bool is_versioned = has_versioned_writes_ && scheduler_.draw_percent(50);
-      *command.mutable_write() = is_versioned ? draw_versioned_write(scheduler_) : draw_write();
+      *command.mutable_write() = draw_client_write();
       pb::AppendIdentity& identity = *command.mutable_identity();
       identity.set_request_id(fmt::format("{:016}", ++command_count_));
       identity.set_deadline_ms(INT64_MAX);
@@ -288,6 +297,7 @@ class LogSimulation {
   const bool has_long_silence_;
   SimulatedLog log_;
   LogFaultInjector faults_;
+  std::optional<DeletionClient> deletion_client_;
   config::ClusterContext context_;
   std::vector<pb::Record> backup_records_;
   bool is_sending_ = true;
@@ -307,6 +317,12 @@ Counters simulate_membership(std::uint64_t seed) {
 
 Counters simulate_replacement(std::uint64_t seed) {
   return LogSimulation(seed, Resizing::kReplacement).run_simulation();
+}
+
+Counters simulate_deletion(std::uint64_t seed) {
+  LogSimulation simulation(seed, Resizing::kNone);
+  simulation.enable_late_deletions();
+  return simulation.run_simulation();
 }
 
 }  // namespace kestrel::simulation

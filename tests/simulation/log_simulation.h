@@ -11,5 +11,7 @@ Counters simulate_log(std::uint64_t seed);
 Counters simulate_membership(std::uint64_t seed);
 // The same, but two initial voters are the ones that leave, and all three return with old disks.
 Counters simulate_replacement(std::uint64_t seed);
+// simulate_log with an empty log, whose writes are late deletions of merchants and uploads.
+Counters simulate_deletion(std::uint64_t seed);
 
 }  // namespace kestrel::simulation

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
       {"log", simulate_log},
       {"membership", simulate_membership},
       {"replacement", simulate_replacement},
+      {"deletion", simulate_deletion},
       {"cluster", simulate_cluster}};
   std::string name;
   std::uint64_t first_seed = 1;
