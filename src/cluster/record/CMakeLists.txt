@@ -1,1 +1,1 @@
-kestrel_add_library(record DEPENDS kestrel_base kestrel_proto_record)
+kestrel_add_library(record DEPENDS kestrel_base kestrel_proto_log_storage)
