@@ -232,15 +232,26 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [name, key]
-                properties: {name: {$ref: "#/components/schemas/KeyName"}, key: {type: string}}
+                required: [name, secret_id, key]
+                properties:
+                  name: {$ref: "#/components/schemas/KeyName"}
+                  secret_id: {type: string, description: The first 8 hexadecimal digits of the SHA-256 of `key`.}
+                  key: {type: string}
   /v1/admin/keys/{name}/retire:
     post:
       operationId: retire_secrets
-      summary: Revoke all secrets of an API key but the newest
+      summary: Revoke all secrets of an API key but one
       tags: [admin]
       parameters: *key_name
-      requestBody: *empty_body
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keep]
+              properties: {keep: {type: string, description: The ID of the secret that stays valid.}}
       responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
   /livez:
     get:
@@ -603,7 +614,7 @@ components:
         created_at: {$ref: "#/components/schemas/Time"}
         rotated_at: {$ref: "#/components/schemas/Time"}
         disabled: {type: boolean, description: Present while the key of a restored cluster is not enabled.}
-        secret_count: {type: integer, description: Only in the list. Above 1 during a rotation.}
+        secret_ids: {type: array, items: {type: string}, description: Only in the list. Oldest first.}
         key: {type: string}
     Keys:
       type: object

@@ -10,6 +10,7 @@ that only a statement of succession decides it. `kestrel key rotate` is that sta
 | A list of secrets in one entry | Rejected: the checks of writes, reads and streamed replies in progress would each need a second ID |
 | The name as the identity | Rejected: a new key with a revoked one's name would get its replies, and stored owners are hashes of secrets |
 | At most two secrets | Rejected: the retry of a rotation whose reply was lost would fail, or displace the secret in use. The limit is 10 |
+| Retire all secrets but the newest | Built first. An independent model tester showed that a rotation which timed out can commit after its retry, so the deployed secret was revoked in about half of the runs. `retire` now names the secret to keep |
 | Expire the old secret after a set time | Rejected: a slow deployment becomes an outage. `kestrel key retire` is explicit |
 
 From feature level 4, the log no longer matches the writes of revoked keys, which saves one lookup in each generation for every new idempotency key.

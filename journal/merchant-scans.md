@@ -23,7 +23,7 @@ None of the rejected ones was built.
 | Store the version first, as a fence, and page afterwards | Rejected. A retry without its key is then stale and gets 200 while images remain, unless the log also records unfinished deletions, in backups and exports too. The key's stored position would precede the pages. An upload between the fence and the reply would survive with a lower position than the reply's |
 | Store the version and the key last, and let the log track uploads meanwhile | Chosen. Every reply keeps its old meaning, and the scan is state that the log may drop at any time |
 | Return a cursor to the client | Rejected: a client of 0.4.0 would ignore it. Without any cursor, a merchant with more spared images than one request can read would never finish, so the log holds it |
-| End only when no upload has followed the last page | Rejected: one client that uploads in a loop would prevent that. The last entry deletes up to 1,000 such images itself |
+| End only when no upload has followed the last page | Rejected: one client that uploads in a loop would prevent that. Each attempt of the deletion deletes up to 1,000 such images itself |
 | Refuse the merchant's uploads during the scan | Rejected: an abandoned deletion would block them |
 | Check pages against the window of overrides that imports use | Rejected by calculation: it holds 256 KiB, which 30 to 50 of the scan's own pages would fill |
 | List the spared images as `stale_indexes` | Rejected: 4 B for each in the log's index would be the old defect again. One bit for each, only in pages that delete something, is at most 125 B per record |
@@ -43,7 +43,23 @@ Each generation of the replacement index stores a position that bounds the image
 import, and otherwise that of the import's record, of the evicted `PUT`, or of the upgrade. A position in each version would be exact, but takes 26 B instead of 18 for 44M entries.
 
 My first rule still spared an indexed image that was uploaded again without a version. A bulk-imported image and one imported as an upload
-would then have differed. Such an upload now removes its entry. That is one lookup per image in each generation, and nothing in a cluster without versions.
+would then have differed. Such an upload now removes its entry. That costs nothing in a cluster without versions. Beside a full index of 16M random IDs it took 21 to 25 us
+per image on the consensus thread, so each generation got a Bloom filter of 2 MB, which left 1.4 us. Ascending IDs went from under 0.1 us to 0.9 us. These
+are single measurements on a busy machine.
+
+## Defects of the first version
+
+An independent model tester found these on real processes.
+
+| Defect | Fix |
+|---|---|
+| Over 1,000 uploads during a scan rewound it. That moved another version's scan past uploads that it had not seen, so a 200 left an image. With 5,000 uploads a second, no 200 came in 48 s | The log deletes such uploads in batches, at each attempt. Only the oldest tracked upload rewinds scans, which keeps log order. That deletion now takes 2.5 s, as without the uploads. The log's index holds 8 B for each image that is deleted this way |
+| Imports took a page for a client's deletion of images. They skipped that image under another merchant, and missed the conflict of a moved one | Imports ignore pages, and read only the last record |
+
+The simulation had missed the first, because no run has 1,000 uploads. It now takes the same path with one.
+
+**Limit.** An image that was uploaded again without a version before the upgrade stays in the index, because a snapshot of level 3 does not show that upload.
+Test: `VersionSparesAnImageThatWasUploadedAgainBeforeTheUpgrade`.
 
 ## Cost
 

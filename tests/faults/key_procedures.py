@@ -54,19 +54,18 @@ def send_write_with_key(session: OperatorSession, name: str, write: Request, key
     wait_until(try_write, f"a write with {name}", TIMEOUT_S)
 
 
-def rotate_key(session: OperatorSession, name: str) -> str:
-    """Return the name of the new secret."""
+def rotate_key(session: OperatorSession, name: str) -> tuple[str, str]:
+    """Return the name and the ID of the new secret."""
 
     def try_rotate() -> Exchange | None:
-        # After its reply, a failed attempt can no longer add the newest secret.
         reply = session.workload.recorder.send_request(
-            session.cluster.gateway, "POST", f"{KEYS_PATH}/{name}/rotate", {}, timeout_s=30
+            session.cluster.gateway, "POST", f"{KEYS_PATH}/{name}/rotate", {}
         )
         return reply if reply.status == 201 else None
 
-    secret = wait_until(try_rotate, f"a new secret of {name}", TIMEOUT_S).parse_response()["key"]
-    session.api_keys[get_secret_name(name, 1)] = secret
-    return get_secret_name(name, 1)
+    reply = wait_until(try_rotate, f"a new secret of {name}", TIMEOUT_S).parse_response()
+    session.api_keys[get_secret_name(name, 1)] = reply["key"]
+    return get_secret_name(name, 1), reply["secret_id"]
 
 
 def revoke_key_during_fault(
@@ -127,10 +126,10 @@ def rotate_keys(session: OperatorSession) -> None:
     with session.overlap_faults({"gateway-1"}):
         name = create_key(session)
         send_write_with_key(session, name, write, idempotency_key)
-        new_name = rotate_key(session, name)
+        new_name, secret_id = rotate_key(session, name)
         send_write_with_key(session, new_name, write, idempotency_key)
         kind = session.random.choice(("pause", "partition", "drop_inbound"))
         revoke_key_during_fault(
-            session, kind, name, Request("POST", f"{KEYS_PATH}/{name}/retire", {})
+            session, kind, name, Request("POST", f"{KEYS_PATH}/{name}/retire", {"keep": secret_id})
         )
         send_write_with_key(session, new_name, write, idempotency_key)

@@ -1,5 +1,6 @@
 """Replaces generated values that would make a valid request wait or conflict with another."""
 
+import os
 import uuid
 from typing import Any
 
@@ -19,6 +20,8 @@ def before_call(context: Any, case: Any, kwargs: Any) -> None:
         case.path_parameters["name"] = "storefront"  # Keeps the key that the test uses.
     if case.path.endswith(("/rotate", "/retire")) and case.meta.generation.mode.is_positive:
         case.path_parameters["name"] = "rotated"
+        if case.path.endswith("/retire"):
+            case.body["keep"] = os.environ["KEPT_SECRET_ID"]
 
 
 schemathesis.hook(before_call)

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from tests.harness.images import make_image
+from tests.harness.images import make_image, make_images
 from tests.harness.polling import wait_until
+from tests.integration.test_import_state import write_options
 from tests.integration.test_late_deletions import delete_items, import_products
 from tests.integration.test_versions import put_images
 
@@ -120,6 +121,48 @@ def test_deletion_takes_effect_at_its_position_among_continuous_uploads(cluster,
             expected_ids[merchant_id].append(image_id)
     cluster.gateway.delete_images([20_000])  # This gateway's reads then include every upload.
     assert {key: list_image_ids(cluster.gateway, key) for key in (1, 2)} == expected_ids
+
+
+def test_deletion_ends_while_each_pass_meets_over_1000_uploads(cluster, tmp_path):
+    import_catalog(cluster, tmp_path, 90_000, range(5000, 90_000))
+    bodies = [json.dumps({"images": make_images(range(key, key + 1000))}) for key in (0, 1000)]
+    is_deleted = threading.Event()
+
+    def upload_images():
+        while not is_deleted.wait(0.1):
+            for body in bodies:
+                cluster.gateways[1].send_request("POST", "/v1/images", body)
+
+    with ThreadPoolExecutor() as executor:
+        uploader = executor.submit(upload_images)
+        try:
+            assert delete_items(cluster.gateway, "merchant", [1], version=12).status == 200
+        finally:
+            is_deleted.set()
+        uploader.result()
+    assert [key for key in list_image_ids(cluster.gateway) if key >= 2000] == [*range(5000, 90_000)]
+
+
+def test_deletion_does_not_override_the_imported_row_of_another_merchant(cluster, tmp_path):
+    import_products(cluster, tmp_path, [1], {2: 5})
+    put_images(cluster.gateway, 9, [9], version=13)
+    assert delete_items(cluster.gateway, "merchant", [1], version=12).status == 200
+    options = write_options(tmp_path, jsonl=[make_image(1, merchant_id=2)])
+    cluster.run_cli(*options, "--as-uploads", "--merchant-mode=public")
+    cluster.gateway.delete_images([100])  # This gateway's reads then include the import.
+    assert list_image_ids(cluster.gateway, 2) == [1]
+
+
+def test_deletion_does_not_hide_the_conflict_of_a_moved_image(cluster, tmp_path):
+    cluster.gateway.change_visibility([1], mode="public")
+    for product_id, version in ((1, 10), (9, 13)):
+        put_images(cluster.gateway, product_id, [product_id], version=version)
+    assert delete_items(cluster.gateway, "merchant", [1], version=12).status == 200
+    rows = [make_image(1, product_id=5, merchant_id=2)]
+    versions = [{"type": "images", "id": 5, "version": 14}]
+    options = write_options(tmp_path, jsonl=rows, versions=versions)
+    with pytest.raises(RuntimeError, match="the lower version would win"):
+        cluster.run_cli(*options, "--merchant-mode=public")
 
 
 @pytest.mark.parametrize("options", [(), ("--as-uploads",)])

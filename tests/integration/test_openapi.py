@@ -19,11 +19,13 @@ checks.positive_data_acceptance.enabled = false
 """
 
 
-def test_generated_requests_get_responses_that_match_the_schema(cluster, tmp_path):
+def test_generated_requests_get_responses_that_match_the_schema(cluster, tmp_path, monkeypatch):
     gateway = cluster.gateway
     gateway.change_visibility([0, 1], mode="public")
     gateway.run_handoff(gateway.upload_images(make_images(range(100))) - 50)
     gateway.call_endpoint("POST", "/v1/admin/keys", {"name": "rotated", "scopes": ["search"]})
+    secret_id = gateway.call_endpoint("POST", "/v1/admin/keys/rotated/rotate", {})["secret_id"]
+    monkeypatch.setenv("KEPT_SECRET_ID", secret_id)
     hooks_path = Path(__file__).with_name("schemathesis_hooks.py")
     (tmp_path / "schemathesis.toml").write_text(
         CONFIGURATION.format(hooks_path=hooks_path, key=gateway.key)

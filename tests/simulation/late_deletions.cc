@@ -34,8 +34,9 @@ void DeletionChecker::check_entry(const pb::LogCommand& command, const pb::Appen
     std::uint64_t& version = deletions[write.delete_merchants().ids(index)];
     version = std::max(version, write.versions(index));
   }
-  if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED)
-    check_property(records.empty(), "a rejected write has a record: position={}", position_);
+  check_property(records.empty() || response.outcome() == pb::APPEND_OUTCOME_ACCEPTED ||
+                     write.has_delete_merchants(),
+                 "a rejected write has a record: position={}", position_);
   for (const pb::Record& record : records) apply_record(record, deletions, counters);
   if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED || !write.has_delete_merchants()) return;
 

@@ -1,5 +1,7 @@
 #include "cluster/manifest/requests.h"
 
+#include <absl/strings/escaping.h>
+
 #include <fmt/format.h>
 
 #include <absl/strings/ascii.h>
@@ -38,7 +40,7 @@ bool is_valid_key_name(const std::string& name) {
 }
 
 // A rotation whose reply was lost leaves a secret that nobody has, so two are too few.
-constexpr int kMaxSecretCount = 10;
+constexpr std::size_t kMaxSecretCount = 10;
 
 Result<ListedKey> find_key(const pb::Manifest& manifest, const std::string& name) {
   for (const ListedKey& key : list_api_keys(manifest)) {
@@ -190,10 +192,10 @@ Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std
   ASSIGN_OR_RETURN(const ListedKey key, find_key(manifest, name));
   auto& secrets = *manifest.mutable_api_keys();
   if (std::ranges::count(secrets, sha256, &pb::ApiKey::sha256) > 0) return {};
-  if (key.secret_count >= kMaxSecretCount) {
+  if (key.secret_ids.size() >= kMaxSecretCount) {
     return make_error(StatusCode::kFailedPrecondition,
                       "key \"{}\" has {} secrets; retire the old ones first", name,
-                      key.secret_count);
+                      key.secret_ids.size());
   }
   const auto index = std::ranges::find(secrets, key.newest_secret->sha256(), &pb::ApiKey::sha256) -
                      secrets.begin();
@@ -206,13 +208,22 @@ Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std
   return {};
 }
 
-Status retire_old_secrets(pb::Manifest& manifest, const std::string& name) {
+Status retire_other_secrets(pb::Manifest& manifest, const std::string& name,
+                            const std::string& kept_secret_id) {
   ASSIGN_OR_RETURN(const ListedKey key, find_key(manifest, name));
-  erase_matching(*manifest.mutable_api_keys(),
-                 [&, sha256 = key.newest_secret->sha256()](const pb::ApiKey& secret) {
-                   return secret.name() == name && secret.sha256() != sha256;
-                 });
+  if (std::ranges::count(key.secret_ids, kept_secret_id) == 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "keep: expected the ID of a secret of key \"{}\", one of {}", name,
+                      fmt::join(key.secret_ids, ", "));
+  }
+  erase_matching(*manifest.mutable_api_keys(), [&](const pb::ApiKey& secret) {
+    return secret.name() == name && get_secret_id(secret.sha256()) != kept_secret_id;
+  });
   return {};
+}
+
+std::string get_secret_id(const std::string& sha256) {
+  return absl::BytesToHexString(sha256.substr(0, 4));
 }
 
 Status enable_api_key(pb::Manifest& manifest, const std::string& name) {
@@ -227,7 +238,8 @@ std::vector<ListedKey> list_api_keys(const pb::Manifest& manifest) {
   std::vector<ListedKey> keys;
   for (const pb::ApiKey& secret : manifest.api_keys()) {
     if (keys.empty() || keys.back().newest_secret->name() != secret.name()) keys.emplace_back();
-    keys.back() = {&secret, keys.back().secret_count + 1};
+    keys.back().newest_secret = &secret;
+    keys.back().secret_ids.push_back(get_secret_id(secret.sha256()));
   }
   return keys;
 }

@@ -48,14 +48,19 @@ Status revoke_api_key(pb::Manifest& manifest, const std::string& name);
 // kFailedPrecondition below kKeyRotationLevel, or if the key has too many secrets.
 Status rotate_api_key(pb::Manifest& manifest, const std::string& name, const std::string& sha256,
                       TimeMs time_ms);
-// Removes all of a key's secrets but the newest. kNotFound for an unknown name.
-Status retire_old_secrets(pb::Manifest& manifest, const std::string& name);
+// Removes all other secrets of a key. The newest can be that of a rotation that timed out, so the
+// caller names the one to keep. kNotFound for an unknown name; kFailedPrecondition for an unknown
+// ID.
+Status retire_other_secrets(pb::Manifest& manifest, const std::string& name,
+                            const std::string& kept_secret_id);
+// Returns the first 8 hexadecimal digits of the hash, which name a secret in public.
+std::string get_secret_id(const std::string& sha256);
 // Enables every secret of a key that a restore disabled. kNotFound for an unknown name.
 Status enable_api_key(pb::Manifest& manifest, const std::string& name);
 
 struct ListedKey {
-  const pb::ApiKey* newest_secret;  // Borrows from the manifest.
-  int secret_count;
+  const pb::ApiKey* newest_secret;      // Borrows from the manifest.
+  std::vector<std::string> secret_ids;  // Oldest first.
 };
 std::vector<ListedKey> list_api_keys(const pb::Manifest& manifest);
 

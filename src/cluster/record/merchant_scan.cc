@@ -16,7 +16,7 @@ std::string encode_spared_images(const std::vector<bool>& are_spared) {
 
 void remove_spared_images(const std::string& spared_images, pb::Write& write) {
   pb::Write deletion;
-  deletion.mutable_scan_page()->set_version(write.scan_page().version());
+  deletion.mutable_scan_page();
   pb::IdList& deleted_ids = *deletion.mutable_delete_images();
   for (std::size_t index = 0; const std::uint64_t id : write.delete_images().ids()) {
     if (index / 8 >= spared_images.size() || (spared_images[index / 8] >> index % 8 & 1) == 0)
@@ -28,10 +28,14 @@ void remove_spared_images(const std::string& spared_images, pb::Write& write) {
 
 std::vector<pb::Write> split_scanned_deletion(const pb::ScanCompletion& completion,
                                               const pb::Write& deletion) {
-  pb::Write images;
+  std::vector<pb::Write> writes;
+  if (!completion.image_ids().empty()) {
+    writes.emplace_back().mutable_scan_page();
+    *writes.back().mutable_delete_images()->mutable_ids() = completion.image_ids();
+  }
+  if (!completion.has_finished_scan()) return writes;
   pb::Write masked;
   pb::Write scanned;
-  *images.mutable_delete_images()->mutable_ids() = completion.image_ids();
   *scanned.mutable_finished_scan() = completion.finished_scan();
   for (int index = 0; index < deletion.versions_size(); ++index) {
     const bool is_scanned =
@@ -40,8 +44,6 @@ std::vector<pb::Write> split_scanned_deletion(const pb::ScanCompletion& completi
     write.mutable_delete_merchants()->add_ids(deletion.delete_merchants().ids(index));
     write.add_versions(deletion.versions(index));
   }
-  std::vector<pb::Write> writes;
-  if (!completion.image_ids().empty()) writes.push_back(std::move(images));
   if (masked.has_delete_merchants()) writes.push_back(std::move(masked));
   writes.push_back(std::move(scanned));
   return writes;

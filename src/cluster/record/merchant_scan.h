@@ -19,7 +19,7 @@ void remove_spared_images(const std::string& spared_images, pb::Write& write);
 
 // Returns the records of a versioned deletion of merchants, in log order: the deletion of the
 // completion's images, that of the merchants that needed no scan, and the finished_scan of the
-// others. Omits the empty ones.
+// others. Omits the empty ones, and the last two while the scans are unfinished.
 std::vector<pb::Write> split_scanned_deletion(const pb::ScanCompletion& completion,
                                               const pb::Write& deletion);
 

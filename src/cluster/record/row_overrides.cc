@@ -36,11 +36,8 @@ RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId
 
 void RowOverrides::add_write(const pb::Write& write, TimeMs time_ms) {
   if (write.has_import_origin() && write.import_origin().start_position() < start_position_) return;
-  if (write.has_scan_page()) {
-    for (const ImageId id : write.delete_images().ids())
-      add_deletion(write, id, write.scan_page().version(), time_ms);
-    return;
-  }
+  // The finished_scan overrides the merchant's rows, and no row of another merchant.
+  if (write.has_scan_page()) return;
   if (write.has_delete_merchants() || (write.has_delete_images() && !write.versions().empty())) {
     const pb::IdList& list =
         write.has_delete_images() ? write.delete_images() : write.delete_merchants();
@@ -93,10 +90,10 @@ bool is_imported_row_write(const pb::Write& write) {
 
 pb::Write extract_row_overrides(const pb::Write& write) {
   pb::Write extract;
+  if (write.has_scan_page()) return extract;
   if (write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants()) {
     extract = write;
     extract.clear_versions();
-    extract.clear_scan_page();
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *extract.mutable_upload_images();
     *upload.mutable_image_ids() = write.upload_images().image_ids();

@@ -18,14 +18,13 @@ TEST(RowOverridesTest, FinishedScanSparesWhatItSparedWhenItApplied) {
   EXPECT_TRUE(overrides.contains(1, 2, 3, {.version = 12, .expiry_time_ms = 999}, 500));
 }
 
-TEST(RowOverridesTest, ScanPageHasTheVersionOfItsDeletion) {
+TEST(RowOverridesTest, ScanPageOverridesNoRow) {
   RowOverrides overrides({1}, {2}, {3}, /*start_position=*/0);
   pb::Write page;
   page.mutable_delete_images()->add_ids(1);
-  page.mutable_scan_page()->set_version(12);
+  page.mutable_scan_page();
   overrides.add_write(page);
-  EXPECT_TRUE(overrides.contains_image(1, 12));
-  EXPECT_FALSE(overrides.contains_image(1, 13));
+  EXPECT_FALSE(overrides.contains(1, 2, 3));
 }
 
 }  // namespace

@@ -167,12 +167,13 @@ http::Response render_keys(const Services& services, Deadline deadline) {
   const auto topology = services.cluster.get_topology();
   http::JsonWriter writer;
   writer.begin_object().add_key("keys").begin_array();
-  for (const auto& [key, secret_count] : manifest::list_api_keys(topology->manifest)) {
+  for (const auto& [key, secret_ids] : manifest::list_api_keys(topology->manifest)) {
     write_key_fields(*key, writer.begin_object());
     if (key->rotated_at_ms() != 0) writer.add_key("rotated_at").add_time(key->rotated_at_ms());
     if (key->is_disabled()) writer.add_key("disabled").add_bool(true);
-    writer.add_key("secret_count").add_number(static_cast<std::uint64_t>(secret_count));
-    writer.end_object();
+    writer.add_key("secret_ids").begin_array();
+    for (const std::string& id : secret_ids) writer.add_string(id);
+    writer.end_array().end_object();
   }
   return {.body = writer.end_array().end_object().take_text()};
 }
@@ -197,6 +198,7 @@ void handle_rotate_key(const Call& call) {
   const std::string secret = generate_random_token(kKeyByteCount);
   http::JsonWriter writer;
   writer.begin_object().add_key("name").add_string(call.path_parameter);
+  writer.add_key("secret_id").add_string(manifest::get_secret_id(compute_sha256(secret)));
   writer.add_key("key").add_string(secret).end_object();
   const auto edit = [name = std::string(call.path_parameter), sha256 = compute_sha256(secret)](
                         pb::Manifest& manifest, LogPosition) {
@@ -206,9 +208,15 @@ void handle_rotate_key(const Call& call) {
 }
 
 void handle_retire_secrets(const Call& call) {
-  if (!read_empty_body(call)) return;
-  const auto edit = [name = std::string(call.path_parameter)](pb::Manifest& manifest, LogPosition) {
-    return manifest::retire_old_secrets(manifest, name);
+  std::string kept_secret_id;
+  const auto read_request = [&](const http::JsonValue& body) {
+    body.read_object(
+        {{"keep", kRequired, [&](auto& value) { kept_secret_id = value.read_string(); }}});
+  };
+  if (!call.read_body(read_request)) return;
+  const auto edit = [name = std::string(call.path_parameter), kept_secret_id](
+                        pb::Manifest& manifest, LogPosition) {
+    return manifest::retire_other_secrets(manifest, name, kept_secret_id);
   };
   edit_manifest(call, edit, {200, "{}"}, /*is_urgent=*/true);
 }

@@ -45,9 +45,10 @@ Result<std::string> rotate_api_key(log_client::LogClient& client, const std::str
   return secret;
 }
 
-Status retire_old_secrets(log_client::LogClient& client, const std::string& name) {
+Status retire_other_secrets(log_client::LogClient& client, const std::string& name,
+                            const std::string& kept_secret_id) {
   const auto remove_secrets = [&](pb::ManifestUpdate& update) {
-    return manifest::retire_old_secrets(*update.mutable_manifest(), name);
+    return manifest::retire_other_secrets(*update.mutable_manifest(), name, kept_secret_id);
   };
   return client.update_manifest(remove_secrets, make_deadline(kTimeout)).status();
 }
@@ -67,10 +68,10 @@ Status enable_api_keys(log_client::LogClient& client, const std::vector<std::str
 Result<std::string> format_api_keys(log_client::LogClient& client) {
   ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(make_deadline(kTimeout)));
   Table table = {{"NAME", "SCOPES", "CREATED", "STATE", "SECRETS"}};
-  for (const auto& [key, secret_count] : manifest::list_api_keys(state.manifest())) {
+  for (const auto& [key, secret_ids] : manifest::list_api_keys(state.manifest())) {
     table.push_back({key->name(), absl::StrJoin(key->scopes(), ","),
                      format_time(key->created_at_ms()), key->is_disabled() ? "disabled" : "enabled",
-                     std::to_string(secret_count)});
+                     absl::StrJoin(secret_ids, ",")});
   }
   return format_table(table);
 }

@@ -1,5 +1,7 @@
 #include <cstring>
 
+#include "base/secrets.h"
+#include "cluster/manifest/requests.h"
 #include "tools/admin/api_keys.h"
 #include "tools/cli/command.h"
 
@@ -9,6 +11,7 @@ namespace {
 struct KeyArguments {
   std::string config_path;
   std::string name;
+  std::string kept_secret_id;
   std::vector<std::string> scopes;
   std::vector<std::string> enabled_names;
 };
@@ -29,12 +32,16 @@ Status create_key(log_client::LogClient& client, const KeyArguments& arguments) 
 
 Status rotate_key(log_client::LogClient& client, const KeyArguments& arguments) {
   ASSIGN_OR_RETURN(const std::string secret, admin::rotate_api_key(client, arguments.name));
-  return print_secret(secret, fmt::format("Rotate name={} again before you retire its old secrets",
-                                          arguments.name));
+  RETURN_IF_ERROR(print_secret(secret, fmt::format("Rotate name={} again", arguments.name)));
+  fmt::print(stderr,
+             "Once its clients use this secret, run: kestrel key retire {} --keep {} --config {}\n",
+             arguments.name, manifest::get_secret_id(compute_sha256(secret)),
+             arguments.config_path);
+  return {};
 }
 
 Status retire_secrets(log_client::LogClient& client, const KeyArguments& arguments) {
-  return admin::retire_old_secrets(client, arguments.name);
+  return admin::retire_other_secrets(client, arguments.name, arguments.kept_secret_id);
 }
 
 Status enable_keys(log_client::LogClient& client, const KeyArguments& arguments) {
@@ -78,11 +85,14 @@ void add_key_command(CLI::App& app) {
   selection->add_flag("--all")->description(
       "Every key, also those that were revoked after the backup");
   add_command("list", "List names and scopes", list_keys);
+  CLI::App* retire = add_command("retire", "Revoke all secrets of a key but one", retire_secrets);
+  retire
+      ->add_option("--keep", arguments->kept_secret_id, "ID of that secret, which `rotate` prints")
+      ->required();
   for (CLI::App* command :
        {add_command("rotate", "Print a new secret for a key, whose old ones stay valid",
                     rotate_key),
-        add_command("retire", "Revoke all secrets of a key but the newest", retire_secrets),
-        add_command("revoke", "Revoke a key with all its secrets", revoke_key)}) {
+        retire, add_command("revoke", "Revoke a key with all its secrets", revoke_key)}) {
     command->add_option("name", arguments->name, "Name of the key")->required();
   }
 }

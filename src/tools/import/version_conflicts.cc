@@ -176,7 +176,7 @@ bool VersionConflicts::is_superseded(const SavedImage& image, std::uint64_t row_
 }
 
 void VersionConflicts::update_saved_images(const pb::Write& write) {
-  if (write.versions().empty()) {
+  if (write.versions().empty() && !write.has_scan_page()) {
     for (const ImageId id : write.delete_images().ids()) saved_images_.erase(id);
   }
   for (const ImageId id : write.upload_images().image_ids()) {

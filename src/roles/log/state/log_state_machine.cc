@@ -222,11 +222,8 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
 }
 
 pb::AppendResponse LogStateMachine::apply_merchant_deletion(pb::Write write, TimeMs time_ms) {
-  MerchantScans::Progress progress =
-      scans_.prepare_deletion(write, versions_, state_.position, time_ms);
-  pb::ScanCompletion& completion = progress.completion;
-  if (progress.unfinished_scans.empty() && completion.indexes().empty())
-    return apply_write(std::move(write), time_ms);
+  const auto deletions = MerchantScans::list_late_deletions(write, versions_);
+  if (deletions.empty()) return apply_write(std::move(write), time_ms);
   // No read finds the import's rows yet, and its builds may have passed this position.
   if (state_.manifest->has_pending_import()) {
     return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
@@ -234,20 +231,24 @@ pb::AppendResponse LogStateMachine::apply_merchant_deletion(pb::Write write, Tim
                           "be compared while a bulk import is in progress; retry after it, and "
                           "suspend the merchant to hide its images until then");
   }
-  if (!progress.unfinished_scans.empty()) {
-    pb::AppendResponse rejection =
-        make_rejection(pb::APPEND_OUTCOME_SCAN_REQUIRED, "the deletion needs a scan");
-    rejection.set_last_position(state_.position);
-    for (pb::MerchantScan& scan : progress.unfinished_scans)
-      *rejection.add_scans() = std::move(scan);
-    return rejection;
+  MerchantScans::Progress progress = scans_.advance_deletions(deletions, state_.position, time_ms);
+  pb::ScanCompletion& completion = *entry_edit_.mutable_scan_completion();
+  completion.mutable_image_ids()->Add(progress.missed_image_ids.begin(),
+                                      progress.missed_image_ids.end());
+  if (progress.is_finished) {
+    for (int index = 0; index < write.versions_size(); ++index) {
+      if (deletions.contains(write.delete_merchants().ids(index))) completion.add_indexes(index);
+    }
+    completion.mutable_finished_scan()->set_precedes_import(
+        state_.manifest->imported_through_position() == 0);
   }
-  completion.mutable_finished_scan()->set_precedes_import(
-      state_.manifest->imported_through_position() == 0);
   pb::AppendResponse response;
   for (pb::Write& part : record::split_scanned_deletion(completion, write))
     response = apply_write(std::move(part), time_ms);
-  *entry_edit_.mutable_scan_completion() = std::move(completion);
+  if (progress.is_finished) return response;
+  response = make_rejection(pb::APPEND_OUTCOME_SCAN_REQUIRED, "the deletion needs a scan");
+  response.set_last_position(state_.position);
+  for (pb::MerchantScan& scan : progress.unfinished_scans) *response.add_scans() = std::move(scan);
   return response;
 }
 

@@ -59,46 +59,36 @@ void MerchantScans::rewind_scans(const Upload& upload) {
   }
 }
 
-auto MerchantScans::list_missed_uploads(const Deletions& deletions) const -> std::vector<Upload> {
-  absl::btree_map<ImageId, const Upload*> uploads_by_image;
+std::vector<ImageId> MerchantScans::list_missed_images(const Deletions& deletions) const {
+  absl::flat_hash_set<ImageId> image_ids;
   for (const Upload& upload : uploads_) {
     const auto deletion = deletions.find(upload.merchant_id);
     if (deletion != deletions.end() && upload.version <= deletion->second &&
         upload.position > scans_.at(*deletion).position()) {
-      uploads_by_image[upload.image_id] = &upload;
+      image_ids.insert(upload.image_id);
     } else {
-      uploads_by_image.erase(upload.image_id);
+      image_ids.erase(upload.image_id);
     }
   }
-  std::vector<Upload> uploads;
-  uploads.reserve(uploads_by_image.size());
-  for (const auto& [image_id, upload] : uploads_by_image) uploads.push_back(*upload);
-  return uploads;
+  std::vector<ImageId> sorted_ids(image_ids.begin(), image_ids.end());
+  std::ranges::sort(sorted_ids);
+  return sorted_ids;
 }
 
-std::vector<pb::MerchantScan> MerchantScans::list_unfinished_scans(
-    const Deletions& deletions) const {
-  std::vector<pb::MerchantScan> scans;
-  for (const auto& deletion : deletions) {
-    if (const pb::MerchantScan& scan = scans_.at(deletion); scan.has_next_image_id())
-      scans.push_back(scan);
-  }
-  return scans;
-}
-
-MerchantScans::Progress MerchantScans::prepare_deletion(const pb::Write& deletion,
-                                                        const VersionTable& versions,
-                                                        LogPosition position, TimeMs time_ms) {
-  const auto& merchant_ids = deletion.delete_merchants().ids();
+MerchantScans::Deletions MerchantScans::list_late_deletions(const pb::Write& deletion,
+                                                            const VersionTable& versions) {
   // Of a repeated ID, the last item has the highest version.
   Deletions deletions;
-  for (int index = 0; index < merchant_ids.size(); ++index)
-    deletions[merchant_ids[index]] = deletion.versions(index);
+  for (int index = 0; index < deletion.versions_size(); ++index)
+    deletions[deletion.delete_merchants().ids(index)] = deletion.versions(index);
   absl::erase_if(deletions, [&](const auto& item) {
     return !versions.may_have_newer_images(item.first, item.second);
   });
-  if (deletions.empty()) return {};
+  return deletions;
+}
 
+MerchantScans::Progress MerchantScans::advance_deletions(const Deletions& deletions,
+                                                         LogPosition position, TimeMs time_ms) {
   if (scans_.empty()) after_position_ = position;
   min_time_ms_ = scans_.empty() ? time_ms : std::min(min_time_ms_, time_ms);
   for (const auto& item : deletions) {
@@ -111,22 +101,21 @@ MerchantScans::Progress MerchantScans::prepare_deletion(const pb::Write& deletio
     scan.set_next_image_id(0);
     scan.set_position(position);
   }
-  Progress progress;
-  progress.unfinished_scans = list_unfinished_scans(deletions);
-  if (!progress.unfinished_scans.empty()) {
-    evict_scans();
-    return progress;
+  Progress progress{.missed_image_ids = list_missed_images(deletions)};
+  std::vector<ImageId>& image_ids = progress.missed_image_ids;
+  if (std::ssize(image_ids) > record::kMaxScanPageSize) {
+    image_ids.resize(record::kMaxScanPageSize);
+  } else {
+    for (const auto& item : deletions) {
+      if (const pb::MerchantScan& scan = scans_.at(item); scan.has_next_image_id())
+        progress.unfinished_scans.push_back(scan);
+    }
+    progress.is_finished = progress.unfinished_scans.empty();
   }
-  std::vector<Upload> uploads = list_missed_uploads(deletions);
-  if (std::ssize(uploads) > record::kMaxScanPageSize) {
-    std::ranges::stable_sort(uploads, {}, &Upload::position);
-    for (const Upload& upload : uploads) rewind_scans(upload);
-    return {list_unfinished_scans(deletions), {}};
+  for (Upload& upload : uploads_) {
+    if (std::ranges::binary_search(image_ids, upload.image_id)) upload.version = kDeletedVersion;
   }
-  for (const Upload& upload : uploads) progress.completion.add_image_ids(upload.image_id);
-  for (int index = 0; index < merchant_ids.size(); ++index) {
-    if (deletions.contains(merchant_ids[index])) progress.completion.add_indexes(index);
-  }
+  evict_scans();
   return progress;
 }
 

@@ -3,8 +3,8 @@
 // A deletion is late if a higher version may have saved some of the merchant's images. The log does
 // not know those images, so it rejects the deletion and starts a scan. A gateway reads the images
 // by ascending ID and sends them in pages, from which the log deletes those that no higher version
-// has saved. The log itself tracks the uploads that a page may have missed. When the gateway sends
-// the deletion again, the log deletes those too, and only then stores the version and the
+// has saved. The log itself tracks the uploads that a page may miss, and deletes them whenever the
+// gateway sends the deletion again. Once no image remains, it stores the version and the
 // idempotency key. So the deletion takes effect at its last position, and until then only removes
 // images.
 //
@@ -35,14 +35,18 @@ class MerchantScans {
   // Required when the cluster gains rows in another way than by an upload.
   void clear_scans() { *this = {}; }
 
+  using Deletions = absl::btree_map<MerchantId, std::uint64_t>;  // With their versions.
+  // Returns the late items of a versioned deletion of merchants, which must have no stale item.
+  static Deletions list_late_deletions(const pb::Write& deletion, const VersionTable& versions);
+
   struct Progress {
-    std::vector<pb::MerchantScan> unfinished_scans;
-    // Valid without unfinished_scans. Has no indexes if the deletion is not late.
-    pb::ScanCompletion completion;
+    // The caller must delete these: up to kMaxScanPageSize uploads that pages may miss. Ascending.
+    std::vector<ImageId> missed_image_ids;
+    std::vector<pb::MerchantScan> unfinished_scans = {};  // Empty while further uploads remain.
+    bool is_finished = false;
   };
-  // Starts the scans that a versioned deletion of merchants lacks. It must have no stale item.
-  Progress prepare_deletion(const pb::Write& deletion, const VersionTable& versions,
-                            LogPosition position, TimeMs time_ms);
+  // Starts the scans that `deletions` lack.
+  Progress advance_deletions(const Deletions& deletions, LogPosition position, TimeMs time_ms);
 
   // Advances the scan, and returns which images of the page the caller must not delete. Returns
   // kInvalidArgument for a malformed page, and kAborted for an outdated one.
@@ -55,7 +59,9 @@ class MerchantScans {
 
  private:
   using ScanKey = std::pair<MerchantId, std::uint64_t>;  // With the deletion's version.
-  using Deletions = absl::btree_map<MerchantId, std::uint64_t>;
+
+  // Of an upload that has been deleted. No late deletion has this version.
+  static constexpr std::uint64_t kDeletedVersion = UINT64_MAX;
 
   struct Upload {
     LogPosition position;  // The last of its record.
@@ -65,12 +71,10 @@ class MerchantScans {
   };
 
   bool has_scan(MerchantId merchant_id) const;
-  // Makes the scans that would delete `upload` read its image instead.
+  // Makes the scans that would delete the oldest tracked upload read its image instead.
   void rewind_scans(const Upload& upload);
-  // Returns the current images of the tracked uploads that `deletions` delete.
-  std::vector<Upload> list_missed_uploads(const Deletions& deletions) const;
-  // Returns the unfinished scans of `deletions`.
-  std::vector<pb::MerchantScan> list_unfinished_scans(const Deletions& deletions) const;
+  // Returns the ascending IDs of the images whose last upload is tracked, and one of `deletions`.
+  std::vector<ImageId> list_missed_images(const Deletions& deletions) const;
   void evict_scans();
 
   absl::btree_map<ScanKey, pb::MerchantScan> scans_;

@@ -214,15 +214,20 @@ TEST_F(MerchantScanTest, LastRecordsDeleteTheUploadsThatFollowTheLastPage) {
   EXPECT_THAT(list_image_ids(), ElementsAre(1, 3, 4));
 }
 
-TEST_F(MerchantScanTest, TooManyUploadsForOneRecordRewindTheScan) {
-  save_write(make_replacement(1, 1), {13});
+TEST_F(MerchantScanTest, EachAttemptDeletesOnePageOfUploadsAndNoScanIsRewound) {
+  save_write(make_replacement(1, 1), {30});
+  apply_write(read_page(start_scan(20)), {});
   const pb::Write page = read_page(start_scan(12));
-  apply_write(page, {});
+  save_write(make_replacement(2, 1), {15});
   save_write(make_upload_write(3, 1000), {});
-  save_write(make_upload_write(2, 1), {});
-  EXPECT_EQ(start_scan(12).next_image_id(), 2);
-  EXPECT_EQ(apply_write(page, {}).outcome(), pb::APPEND_OUTCOME_SCAN_REQUIRED);
-  delete_merchant(12);
+  save_write(make_upload_write(2000, 500), {});
+  EXPECT_EQ(apply_write(make_merchant_deletion(), {12}).scans_size(), 0);
+  EXPECT_EQ(read_catalog().size(), 502);
+  EXPECT_EQ(start_scan(12).next_image_id(), 0);
+  EXPECT_THAT(list_image_ids(), ElementsAre(1, 2));
+  apply_write(page, {});
+  EXPECT_EQ(apply_write(make_merchant_deletion(), {12}).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_EQ(apply_write(make_merchant_deletion(), {20}).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
   EXPECT_THAT(list_image_ids(), ElementsAre(1));
 }
 
@@ -332,6 +337,17 @@ TEST_F(MerchantScanUpgradeTest, UnindexedVersionSparesNoUploadAfterTheUpgrade) {
   EXPECT_FALSE(delete_image(3, 12).are_all_items_stale());
   delete_merchant(12);
   EXPECT_THAT(list_image_ids(), ElementsAre(1, 2));
+}
+
+// A snapshot of level 3 does not show such an upload.
+TEST_F(MerchantScanUpgradeTest, VersionSparesAnImageThatWasUploadedAgainBeforeTheUpgrade) {
+  raise_feature_level(manifest::kRemovalVersionLevel);
+  save_write(make_replacement(1, 1), {13});
+  save_write(make_upload_write(1, 1), {});
+  raise_feature_level(manifest::kMerchantScanLevel);
+  EXPECT_TRUE(delete_image(1, 12).are_all_items_stale());
+  delete_merchant(12);
+  EXPECT_THAT(list_image_ids(), ElementsAre(1));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "roles/log/state/replacement_index.h"
 
 #include <absl/container/btree_set.h>
+#include <absl/hash/hash.h>
 
 namespace kestrel::log {
 namespace {
@@ -8,6 +9,14 @@ namespace {
 constexpr TimeMs kMaxGenerationDurationMs = 24 * TimeMs{3'600'000};
 constexpr std::size_t kFullGenerationCount = 8;
 constexpr std::size_t kReplacementsPerBlock = 100'000;
+constexpr std::size_t kImageFilterWordCount = 1 << 18;  // 8 bits for each image of a generation.
+
+// Returns the index of a word of the filter, and three of its bits. No result depends on the hash.
+std::pair<std::size_t, std::uint64_t> find_filter_bits(ImageId image_id) {
+  const std::uint64_t hash = absl::Hash<ImageId>()(image_id);
+  const auto get_bit = [&](int shift) { return std::uint64_t{1} << (hash >> shift) % 64; };
+  return {hash % kImageFilterWordCount, get_bit(40) | get_bit(46) | get_bit(52)};
+}
 
 template <typename Entry>
 void edit_entries(std::vector<Entry> entries, PersistentSet<Entry>& set, bool is_insertion) {
@@ -44,17 +53,16 @@ void ReplacementIndex::add_images(const pb::ImageUpload& upload,
   Generation& generation = select_generation(time_ms);
   generation.max_version = std::max(generation.max_version, max_version);
   generation.max_position = position;
-  edit_entries(std::move(images), generation.images, /*is_insertion=*/true);
+  generation.insert_images(std::move(images));
   edit_entries(std::move(merchants), generation.merchants, /*is_insertion=*/true);
   evict_generations();
 }
 
 void ReplacementIndex::remove_images(const pb::ImageUpload& upload) {
   for (Generation& generation : generations_) {
-    if (generation.images.get_size() == 0) continue;
     std::vector<ImageEntry> images;
     for (const ImageId id : upload.image_ids()) {
-      if (generation.images.contains({id})) images.push_back({id});
+      if (generation.find_image(id)) images.push_back({id});
     }
     if (!images.empty()) edit_entries(std::move(images), generation.images, /*is_insertion=*/false);
   }
@@ -107,7 +115,7 @@ void ReplacementIndex::evict_generations() {
 
 std::optional<std::uint64_t> ReplacementIndex::find_image_version(ImageId image_id) const {
   for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
-    if (const auto entry = generation->images.find_item({image_id})) return entry->version;
+    if (const auto entry = generation->find_image(image_id)) return entry->version;
   }
   return std::nullopt;
 }
@@ -124,6 +132,22 @@ bool ReplacementIndex::may_be_unindexed(std::uint64_t version, LogPosition posit
     return version <= generation.max_unindexed_version &&
            position <= generation.max_unindexed_position;
   });
+}
+
+void ReplacementIndex::Generation::insert_images(std::vector<ImageEntry> entries) {
+  for (const ImageEntry& entry : entries) {
+    if (!image_filter)
+      image_filter = std::make_shared<std::vector<std::uint64_t>>(kImageFilterWordCount);
+    const auto [index, bits] = find_filter_bits(entry.image_id);
+    (*image_filter)[index] |= bits;
+  }
+  edit_entries(std::move(entries), images, /*is_insertion=*/true);
+}
+
+auto ReplacementIndex::Generation::find_image(ImageId image_id) const -> std::optional<ImageEntry> {
+  const auto [index, bits] = find_filter_bits(image_id);
+  if (!image_filter || ((*image_filter)[index] & bits) != bits) return std::nullopt;
+  return images.find_item({image_id});
 }
 
 std::pair<std::size_t, std::size_t> ReplacementIndex::Generation::find_newer_entries(
@@ -199,7 +223,7 @@ void ReplacementIndex::restore_block(const pb::ReplacementBlock& block) {
   const auto& values = block.merchant_values();
   for (int index = 0; index + 3 <= values.size(); index += 3)
     merchants.push_back({values[index], values[index + 1], values[index + 2]});
-  edit_entries(std::move(images), generations_.back().images, /*is_insertion=*/true);
+  generations_.back().insert_images(std::move(images));
   edit_entries(std::move(merchants), generations_.back().merchants, /*is_insertion=*/true);
 }
 

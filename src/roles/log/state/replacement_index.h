@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <tuple>
 
 #include "base/persistent_set.h"
@@ -14,7 +15,8 @@ namespace kestrel::log {
 // Holds one entry per image and one per replacement, in generations that expire whole. Beyond its
 // limit, the oldest generations keep only their highest version, as an unindexed one. Times are
 // those of the VersionTable's clock. A `position` bounds those of the saved images, or is 0 below
-// kMerchantScanLevel. Deterministic. Copies share their entries. Not thread-safe.
+// kMerchantScanLevel. Deterministic. Copies share their entries. Not thread-safe, but write_blocks
+// of a copy may run on another thread.
 class ReplacementIndex {
  public:
   static constexpr std::size_t kMaxEntryCount = 16'000'000;
@@ -79,6 +81,11 @@ class ReplacementIndex {
     LogPosition max_unindexed_position = 0;
     PersistentSet<ImageEntry> images = {};
     PersistentSet<MerchantEntry> merchants = {};
+    // A Bloom filter of `images`, or null without any. Copies share it, and only add to it.
+    std::shared_ptr<std::vector<std::uint64_t>> image_filter = nullptr;
+
+    void insert_images(std::vector<ImageEntry> entries);
+    std::optional<ImageEntry> find_image(ImageId image_id) const;
 
     std::size_t get_entry_count() const { return images.get_size() + merchants.get_size(); }
     // Returns the indexes [begin, end) of the merchant's entries with a version above `version`.
