@@ -150,7 +150,7 @@ def test_late_deletion_reads_many_pages(cluster, tmp_path, merchant_ids, expecte
     image_count = 100_001
     np.save(tmp_path / "rows.npy", np.random.default_rng(1).random((image_count, 64), np.float32))
     rows = (f"{index},{index // 100},{1 + index // 100_000}" for index in range(image_count))
-    (tmp_path / "rows.csv").write_text("\n".join(["image_id,product_id,merchant_id", *rows]))
+    (tmp_path / "rows.csv").write_text("\n".join(["image_id,product_id,merchant_id", *rows, ""]))
     (tmp_path / "versions.jsonl").write_text('{"type": "images", "id": 999, "version": 13}')
     names = {"--vectors": "rows.npy", "--csv": "rows.csv", "--versions": "versions.jsonl"}
     options = [f"{option}={tmp_path / name}" for option, name in names.items()]
