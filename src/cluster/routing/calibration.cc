@@ -63,10 +63,12 @@ QueryMeasurement measure_query(const FixedPointVector& query,
                                std::span<const FixedPointVector> sample,
                                std::span<const FixedPointVector> centroids,
                                const CellGeometry& geometry) {
+  const FixedPointVector query_copy = query;  // See compute_squared_distance.
   Neighbors neighbors;
   Neighbors thinned_neighbors;
   for (std::uint32_t index = 0; index < sample.size(); ++index) {
-    const std::int32_t distance = compute_squared_distance(query, sample[index]);
+    const FixedPointVector point = sample[index];
+    const std::int32_t distance = compute_squared_distance(query_copy, point);
     if (distance == 0) continue;
     offer_neighbor({distance, index}, neighbors);
     if (mix_bits(index) % kThinningFactor == 0)

@@ -26,8 +26,11 @@ inline FixedPointVector convert_to_fixed_point(const HalfVector& vector) {
   return converted;
 }
 
-inline std::int32_t compute_squared_distance(const FixedPointVector& left,
-                                             const FixedPointVector& right) {
+// Inlined in every build: ThreadSanitizer checks a copy into a local variable as one range, and
+// then none of its components, so an exhaustive scan that copies its points is five times as fast
+// there.
+[[gnu::always_inline]] inline std::int32_t compute_squared_distance(const FixedPointVector& left,
+                                                                    const FixedPointVector& right) {
   std::int32_t sum = 0;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
     const auto difference = static_cast<std::int16_t>(left[axis] - right[axis]);

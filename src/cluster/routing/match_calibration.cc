@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -17,8 +16,12 @@ constexpr std::size_t kRegionRowCount = kPlantedRowCount / 12;
 // The longest offset, as a multiple of the difference between the two regions.
 constexpr double kMaxOffsetScale = 1.3;
 
-std::int32_t multiply_points(const FixedPointVector& left, const FixedPointVector& right) {
-  return std::inner_product(left.begin(), left.end(), right.begin(), std::int32_t{0});
+// Inlined for the same reason as compute_squared_distance.
+[[gnu::always_inline]] inline std::int32_t multiply_points(const FixedPointVector& left,
+                                                           const FixedPointVector& right) {
+  std::int32_t sum = 0;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) sum += left[axis] * right[axis];
+  return sum;
 }
 
 FixedPointVector compute_region_mean(std::vector<FixedPointVector> rows,
@@ -35,12 +38,13 @@ FixedPointVector compute_region_mean(std::vector<FixedPointVector> rows,
 }
 
 // Returns the scale up to which `row` has the highest cosine with row + scale * offset.
-double find_max_offset_scale(const FixedPointVector& row, const FixedPointVector& offset,
+double find_max_offset_scale(const FixedPointVector row, const FixedPointVector offset,
                              std::span<const FixedPointVector> sample, float product_radius) {
   const double min_squared_distance = std::pow(product_radius * kFixedPointScale, 2);
   const std::int32_t own_projection = multiply_points(offset, row);
   double scale = kMaxOffsetScale;
-  for (const FixedPointVector& other : sample) {
+  for (const FixedPointVector& stored : sample) {
+    const FixedPointVector other = stored;
     // The lead of `row` starts at half of their squared distance, and falls by `gain` per unit.
     const double gain = multiply_points(offset, other) - own_projection;
     if (gain <= 0) continue;
