@@ -33,7 +33,18 @@ A withdrawal overwrites the proposal if it cannot delete it, because the `operat
 
 Classifying error codes would miss the next server, and those that ignore the header. Each S3 handle therefore writes an empty
 object, and writes it again conditionally. Only 412 counts as support; a transient error decides nothing. This costs three
-requests per process. A directory tries `link`, which NFS has, then `RENAME_NOREPLACE`, which SMB and FAT have, and then proposals.
+requests per process.
+
+At first, any other response counted as a lack of support. A test then answered one probe with 403, as a server does while a key is replaced.
+That command used proposals and a plain write, the other a conditional write, and both claimed the store.
+
+| Option | Verdict |
+|---|---|
+| Treat 401 and 403 as errors | Misses a 400 for an expired token, and the 200 after the probe object was deleted |
+| Always use proposals, and end with a conditional write | Needs no agreement, but gives every store their cost and their blocked keys |
+| Require the response 8 times, each after a plain write that succeeds | Chosen. 17 requests per process, only without support. An error that hits requests at random misleads at most 1 probe in 65,536 |
+
+A directory tries `link`, which NFS has, then `RENAME_NOREPLACE`, which SMB and FAT have, and then proposals.
 `EINVAL` from the `fsync` of a directory, which such file systems can also return, is no longer an error.
 
 ## Tests and limits

@@ -4,7 +4,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from threading import Barrier, BrokenBarrierError
+from threading import Barrier, BrokenBarrierError, Event
 
 import pytest
 
@@ -31,6 +31,12 @@ def settings(minio, proxy):
     return minio.get_settings() | {"store.url": url}
 
 
+def create_cluster(directory, settings):
+    options = [f"--set={key}={value}" for key, value in settings.items()]
+    command = [KESTREL_BINARY, "local", "--init-only", "--data-dir", directory, *options]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
 def test_cluster_imports_and_archives_without_conditional_writes(start_cluster, minio, settings):
     cluster = start_cluster(settings | {"log.chunk_kb": 1})
     cluster.run_cli("import", "--synthetic=1000:1200")
@@ -54,16 +60,38 @@ def test_one_of_two_simultaneous_claims_succeeds_without_conditional_writes(
         return fault
 
     proxy.choose_fault = delay_owner_write
-    options = [f"--set={key}={value}" for key, value in settings.items()]
-
-    def create_cluster(name):
-        command = [KESTREL_BINARY, "local", "--init-only", "--data-dir", tmp_path / name, *options]
-        return subprocess.run(command, capture_output=True, text=True, check=False)
-
     with ThreadPoolExecutor() as executor:
-        results = sorted(executor.map(create_cluster, "ab"), key=lambda result: result.returncode)
+        runs = executor.map(lambda name: create_cluster(tmp_path / name, settings), "ab")
+        results = sorted(runs, key=lambda result: result.returncode)
     assert [result.returncode for result in results] == [0, 1]
     assert "another cluster" in results[1].stderr
+
+
+@pytest.mark.parametrize("probe_statuses", [[], [403], [400, 501, 200, 403]], ids=str)
+@pytest.mark.parametrize("proxy", [None], indirect=True)
+def test_one_of_two_claims_succeeds_after_errors_of_the_probe(
+    proxy, settings, tmp_path, probe_statuses
+):
+    """The server has conditional writes. The second command runs while the first one's waits."""
+    has_reached_owner_write, has_second_finished = Event(), Event()
+    faults = iter(probe_statuses)
+
+    def choose_fault(handler):
+        if "If-None-Match" in handler.headers and ".proposal-" in handler.path:
+            return None if has_reached_owner_write.is_set() else next(faults, None)
+        is_owner_write = handler.command == "PUT" and handler.path.endswith("/log/owner")
+        if is_owner_write and not has_reached_owner_write.is_set():
+            has_reached_owner_write.set()
+            has_second_finished.wait(15)
+        return None
+
+    proxy.choose_fault = choose_fault
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(create_cluster, tmp_path / "first", settings)
+        wait_until(has_reached_owner_write.is_set, "the write of log/owner")
+        second = create_cluster(tmp_path / "second", settings)
+        has_second_finished.set()
+        assert sorted([first.result().returncode, second.returncode]) == [0, 1]
 
 
 @pytest.mark.parametrize(

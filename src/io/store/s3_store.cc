@@ -14,6 +14,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr int kMaxMultipartAttemptCount = 3;
+constexpr int kMaxProbeRoundCount = 8;
 
 std::string format_part_list(const std::vector<std::string>& etags) {
   pugi::xml_document document;
@@ -124,14 +125,24 @@ class S3Store final : public ObjectStore {
   }
 
   // Servers without conditional writes refuse If-None-Match with various errors, or ignore it. The
-  // probe lies beside `key`, where the caller's credentials may write.
+  // same response can be an accident, such as a 403 while a key is replaced, and writers that
+  // disagree on the support do not exclude each other. So it counts only if it recurs in every
+  // round, between plain writes that succeed. The probe lies beside `key`, where the caller's
+  // credentials may write.
   Result<bool> probe_conditional_writes(const std::string& key) {
     if (is_probed_) return has_conditional_writes_.load();
     const std::string probe_key = make_proposal_key(key);
-    RETURN_IF_ERROR(put_object(probe_key, ""));
-    const Status status = put_if_absent(probe_key, "");
+    Status status;
+    const auto is_transient = [&] {
+      return absl::IsUnavailable(status) || absl::IsResourceExhausted(status);
+    };
+    for (int round = 0; round < kMaxProbeRoundCount && !absl::IsAlreadyExists(status); ++round) {
+      RETURN_IF_ERROR(put_object(probe_key, ""));
+      status = put_if_absent(probe_key, "");
+      if (is_transient()) break;
+    }
     delete_object(probe_key).IgnoreError();
-    if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) return status;
+    if (is_transient()) return status;
     has_conditional_writes_ = absl::IsAlreadyExists(status);
     is_probed_ = true;
     return absl::IsAlreadyExists(status);
