@@ -20,6 +20,28 @@ struct References {
       row_sets.insert(row_sets.end(), segment.row_sets().begin(), segment.row_sets().end());
     }
   }
+
+  void add_import_files(const pb::ImportPlan& plan) {
+    for (const Tier tier : kTiers) {
+      pb::RowSet& files = row_sets.emplace_back(get_import_files(plan, tier));
+      if (!plan.are_files_written()) files.clear_file_count();
+    }
+  }
+
+  std::set<std::string> list_keys(std::string_view prefix = "") const {
+    std::set<std::string> keys;
+    for (const pb::Segment* segment : segments) {
+      const std::string& key = segment->index_file().key();
+      if (segment->has_index_file() && key.starts_with(prefix)) keys.insert(key);
+    }
+    for (const pb::RowSet& row_set : row_sets) {
+      if (!row_set.key_prefix().starts_with(prefix)) continue;
+      for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+        keys.insert(make_row_file_key(row_set.key_prefix(), index));
+      }
+    }
+    return keys;
+  }
 };
 
 // Every staged segment is also a committed segment or a task result.
@@ -31,12 +53,7 @@ References collect_references(const pb::Manifest& manifest) {
       for (const auto& row_set : task.row_sets()) references.row_sets.push_back(row_set);
       for (const auto& partition : task.result().partitions()) references.add_partition(partition);
     }
-    if (!job.has_import_plan()) continue;
-    for (const Tier tier : kTiers) {
-      pb::RowSet& files =
-          references.row_sets.emplace_back(get_import_files(job.import_plan(), tier));
-      if (!job.import_plan().are_files_written()) files.clear_file_count();
-    }
+    if (job.has_import_plan()) references.add_import_files(job.import_plan());
   }
   return references;
 }
@@ -61,14 +78,27 @@ std::string make_row_file_key(const std::string& key_prefix, std::uint64_t file_
 }
 
 std::set<std::string> list_referenced_keys(const pb::Manifest& manifest) {
-  const References references = collect_references(manifest);
+  return collect_references(manifest).list_keys();
+}
+
+std::set<std::string> list_written_keys(const pb::Manifest& current, const pb::Manifest& next) {
   std::set<std::string> keys;
-  for (const pb::Segment* segment : references.segments) {
-    if (segment->has_index_file()) keys.insert(segment->index_file().key());
-  }
-  for (const pb::RowSet& row_set : references.row_sets) {
-    for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
-      keys.insert(make_row_file_key(row_set.key_prefix(), index));
+  for (const pb::Job& job : next.jobs()) {
+    const pb::Job* previous = find_by_id(current.jobs(), job.id());
+    if (previous == nullptr) continue;
+    if (job.import_plan().are_files_written() && !previous->import_plan().are_files_written()) {
+      References files;
+      files.add_import_files(job.import_plan());
+      keys.merge(files.list_keys());
+    }
+    for (int index = 0; index < std::min(job.tasks_size(), previous->tasks_size()); ++index) {
+      const std::uint64_t attempt_id = previous->tasks(index).attempt_id();
+      if (attempt_id == 0 || !job.tasks(index).has_result()) continue;
+      References output;
+      for (const auto& partition : job.tasks(index).result().partitions()) {
+        output.add_partition(partition);
+      }
+      keys.merge(output.list_keys(make_build_prefix(attempt_id)));
     }
   }
   return keys;

@@ -27,6 +27,10 @@ std::string make_row_file_key(const std::string& key_prefix, std::uint64_t file_
 // what a backup copies. The files of an import are included once they are all written.
 std::set<std::string> list_referenced_keys(const pb::Manifest& manifest);
 
+// The keys that `next` names as the output of an attempt that runs in `current`, or as the row
+// files that an import has finished since. No other change introduces an object.
+std::set<std::string> list_written_keys(const pb::Manifest& current, const pb::Manifest& next);
+
 // The IDs of referenced builds, running attempts and pinned builds.
 std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest);
 

@@ -72,6 +72,12 @@ Status ResultReporter::report_results(Results& results) {
     *write.mutable_update_manifest() = manifest::make_update(current, std::move(next));
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
                      client_.append(std::move(write), {.deadline = deadline}));
+    // The log would refuse these results forever, for example because its store lacks a file.
+    if (response.outcome() == pb::APPEND_OUTCOME_INVALID) {
+      for (auto& [attempt_id, result] : results) {
+        if (result.ok()) result = absl::AbortedError(response.message());
+      }
+    }
     if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED &&
         response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
       return absl::UnavailableError(response.message());

@@ -10,6 +10,7 @@
 #include "base/progress_timer.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/log_client/store_check.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
@@ -217,6 +218,7 @@ class Controller {
     GarbageCollector collector(*context_.store, delay);
     IncompleteSegmentFinder finder(*context_.store);
     const auto read_manifest = [&]() -> Result<pb::Manifest> {
+      RETURN_IF_ERROR(log_client::check_store_not_outdated(client_, make_deadline(5s)));
       ASSIGN_OR_RETURN(const auto cluster, client_.get_cluster_status(make_deadline(5s)));
       ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
       collector.observe_log_replicas(cluster, latest.commit_position(),
@@ -297,6 +299,7 @@ class Controller {
   }
 
   Status request_repair(SegmentId segment_id, const Status& damage) {
+    RETURN_IF_ERROR(log_client::check_store_not_outdated(client_, make_deadline(5s)));
     // A segment that was replaced and deleted during the pass is no longer in the manifest.
     bool is_committed = false;
     const auto request_rebuild = [&](pb::ManifestUpdate& update) {

@@ -1,6 +1,7 @@
 #include "tools/backup/manifest_pin.h"
 
 #include "base/sleep.h"
+#include "cluster/log_client/store_check.h"
 #include "cluster/manifest/retention.h"
 
 namespace kestrel::backup {
@@ -33,6 +34,7 @@ ManifestPin::~ManifestPin() {
 }
 
 Result<pb::ManifestResponse> ManifestPin::pin_manifest() {
+  RETURN_IF_ERROR(log_client::check_store_not_outdated(client_, make_deadline(kPinTimeout)));
   while (true) {
     ASSIGN_OR_RETURN(const pb::Manifest pinned, write_pin(/*should_replace=*/true));
     ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(kPinTimeout)));

@@ -14,6 +14,7 @@ class ManifestPin {
   ~ManifestPin();
 
   // Creates the pin. Returns a manifest whose committed segments are all pinned, with its position.
+  // Returns kFailedPrecondition if the object store is an outdated copy.
   Result<pb::ManifestResponse> pin_manifest();
   // Postpones the expiry. Returns kNotFound if the pin does not exist.
   Status renew_pin();

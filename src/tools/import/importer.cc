@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/log_client/store_check.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
@@ -161,6 +162,7 @@ class Importer {
   Status run_import() {
     ASSIGN_OR_RETURN(const pb::ManifestResponse state,
                      wait_for_manifest(client_, has_hot_capacity));
+    RETURN_IF_ERROR(check_store());
     ASSIGN_OR_RETURN(const pb::Manifest manifest, update_manifest([&](pb::Manifest& next) {
                        return join_preparation(state.log_time_ms(), next);
                      }));
@@ -174,10 +176,15 @@ class Importer {
     return client_.get_manifest(make_deadline(kLogTimeout));
   }
 
-  Result<pb::Manifest> update_manifest(const std::function<Status(pb::Manifest&)>& edit) {
+  Status check_store() {
+    return log_client::check_store_not_outdated(client_, make_deadline(kLogTimeout));
+  }
+
+  Result<pb::Manifest> update_manifest(const std::function<Status(pb::Manifest&)>& edit,
+                                       Clock::duration timeout = kLogTimeout) {
     return client_.update_manifest(
         [&](pb::ManifestUpdate& update) { return edit(*update.mutable_manifest()); },
-        make_deadline(kLogTimeout));
+        make_deadline(timeout));
   }
 
   Result<std::string> get_fingerprint() {
@@ -277,11 +284,13 @@ class Importer {
     ASSIGN_OR_RETURN(const pb::ImportPlan plan,
                      write_import_files(context, input.scan, input.rows, state.manifest()));
     const auto set_plan = [&](pb::Manifest& next) {
+      RETURN_IF_ERROR(check_store());
       pb::Job* job = manifest::find_by_id(*next.mutable_jobs(), job_id);
       if (job != nullptr) *job->mutable_import_plan() = plan;
       return check_preparation(next);
     };
-    return update_manifest(set_plan).status();
+    // The log defers this update until it can list the files.
+    return update_manifest(set_plan, store::kLongRetryTimeout).status();
   }
 
   // The caller repeats it until the job exists. If a handoff commits meanwhile, it only suspends
@@ -338,6 +347,8 @@ class Importer {
   // resuming it could only repeat the error, which also stops the other shards.
   Status recover_from_error(const Status& error) {
     if (error.ok()) return error;
+    // What an outdated copy lacks is no reason to discard the import.
+    if (Status status = check_store(); absl::IsFailedPrecondition(status)) return status;
     const auto discard_import = [&](pb::Manifest& next) {
       const bool is_permanent = absl::IsInvalidArgument(error) || absl::IsDataLoss(error);
       return is_permanent && check_preparation(next).ok() && !are_files_written(next)

@@ -5,6 +5,7 @@
 #include "cluster/proto/log_methods.h"
 #include "roles/log/admission/table_admission.h"
 #include "roles/log/admission/write_admission.h"
+#include "roles/log/archive/commit_marker.h"
 #include "roles/log/service/feature_support.h"
 
 namespace kestrel::log {
@@ -47,13 +48,15 @@ replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMe
 
 LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
                              replica::Replica& replica, const LogStateMachine& state_machine,
-                             RecordReader reader)
+                             RecordReader reader, store::ObjectStore& store)
     : name_(std::move(name)),
       replica_loop_(replica_loop),
       replica_(replica),
       state_machine_(state_machine),
       reader_(reader),
-      batcher_(replica_loop, {}, std::bind_front(&replica::Replica::propose, &replica)) {
+      batcher_(replica_loop, {}, std::bind_front(&replica::Replica::propose, &replica)),
+      object_admission_(store,
+                        [&] { return check_store_is_current(store, replica.get_status()); }) {
   server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
     append_write(std::move(request),
                  [this, respond = std::move(respond)](Result<pb::AppendResponse> response) {
@@ -190,7 +193,24 @@ void LeaderService::append_write(pb::AppendRequest request,
     return refuse_write(request.identity(), *rejection, respond);
   if (request.write().has_change_visibility())
     return reserve_rule_memory(std::move(request), std::move(respond));
+  auto keys = object_admission_.list_unverified_keys(*summary.state.manifest, request.write());
+  if (!keys.empty()) return verify_objects(std::move(keys), std::move(request), respond);
   submit_write(std::move(request), std::move(respond));
+}
+
+void LeaderService::verify_objects(ObjectAdmission::Keys keys, pb::AppendRequest request,
+                                   const rpc::Callback<pb::AppendResponse>& respond) {
+  const pb::AppendIdentity identity = request.identity();
+  auto verify = [this, keys = std::move(keys), request = std::move(request), respond]() mutable {
+    if (const auto rejection = object_admission_.verify_keys(keys))
+      return refuse_write(request.identity(), *rejection, respond);
+    submit_write(std::move(request), respond);
+  };
+  if (store_workers_.try_submit(std::move(verify))) return;
+  refuse_write(identity,
+               make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+                              "too many manifest updates wait for the object store"),
+               respond);
 }
 
 void LeaderService::reserve_rule_memory(pb::AppendRequest request,

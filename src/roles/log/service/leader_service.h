@@ -7,6 +7,7 @@
 #include "roles/log/archive/record_reader.h"
 #include "roles/log/service/leader_clock.h"
 #include "roles/log/service/node_table.h"
+#include "roles/log/service/object_admission.h"
 #include "roles/log/service/request_pool.h"
 #include "roles/log/state/log_state_machine.h"
 
@@ -17,7 +18,7 @@ class LeaderService {
  public:
   LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
                 replica::Replica& replica, const LogStateMachine& state_machine,
-                RecordReader reader);
+                RecordReader reader, store::ObjectStore& store);
 
  private:
   void add_confirmed_handlers(rpc::Server& server);
@@ -27,7 +28,9 @@ class LeaderService {
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   Status record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
-  // Calls submit_write, unless it refuses the write.
+  // The next two call submit_write, unless they refuse the write.
+  void verify_objects(ObjectAdmission::Keys keys, pb::AppendRequest request,
+                      const rpc::Callback<pb::AppendResponse>& respond);
   void reserve_rule_memory(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond,
                            std::optional<std::int64_t> exact_growth_bytes = std::nullopt);
   void submit_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
@@ -58,10 +61,12 @@ class LeaderService {
   PendingWrites pending_writes_;
   bool is_pacing_scheduled_ = false;  // Used only on the replica's loop.
   NodeTable nodes_;
+  ObjectAdmission object_admission_;
   RequestPool workers_{1};
   RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.
   // Computes the exact growth of writes near the limit of the rules.
   WorkerPool rule_workers_{"log-rules", /*thread_count=*/1, /*queue_limit=*/8};
+  WorkerPool store_workers_{"log-objects", /*thread_count=*/4, /*queue_limit=*/64};
 };
 
 }  // namespace kestrel::log
