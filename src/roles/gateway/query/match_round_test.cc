@@ -253,7 +253,7 @@ TEST_F(MatchRoundTest, OnlyALargeTierFollowsTheCalibratedRatio) {
   EXPECT_THAT(list_partitions(kLargeRowCount, 0.6F), ElementsAre(0, kNeighborIndex));
 }
 
-TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsExceededTheirs) {
+TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsOfATierExceededTheirs) {
   constexpr std::uint64_t kAllowance = AllowanceEstimator::kInitialAllowance;
   const auto sum_allowances = [&](Tier tier) {
     std::uint64_t sum = 0;
@@ -261,14 +261,14 @@ TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsExceededTheirs) {
       sum += request.work_allowance();
     return sum;
   };
-  for (const int index : {0, 1}) {
-    nodes[fmt::format("hot-{}", index)].spent_work = kAllowance / 32;
-    nodes[fmt::format("cold-{}", index)].spent_work = kAllowance + 1;
-  }
   run_search();
-  EXPECT_GT(sum_allowances(kHot), 7 * kAllowance);
-  EXPECT_FALSE(list_match_requests(kCold).empty());
-  EXPECT_EQ(sum_allowances(kCold), 0);
+  for (const Tier tier : kTiers) EXPECT_GE(sum_allowances(tier), 63 * kAllowance);
+  for (const int index : {0, 1}) nodes[fmt::format("hot-{}", index)].spent_work = kAllowance + 1;
+  run_search();
+  for (const Tier tier : kTiers) {
+    EXPECT_FALSE(list_match_requests(tier).empty());
+    EXPECT_EQ(sum_allowances(tier), 0);
+  }
 }
 
 }  // namespace

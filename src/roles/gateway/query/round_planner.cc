@@ -13,6 +13,10 @@ namespace {
 constexpr float kCertainDistanceShare = 0.85F;
 constexpr float kImprobableDistanceShare = 1.35F;
 
+// The allowance of the hit rounds follows their own cost. The match round of an ordinary query
+// without a visible match can cost a scan of each partition, and must complete on a busy node too.
+constexpr std::uint64_t kMatchAllowanceFactor = 64;
+
 float compute_route_widening(const pb::SearchOperation& search) {
   // The rows of a merchant or of a time range may all lie far beyond one boundary.
   if (!search.merchant_ids().empty() || search.has_min_uploaded_at_ms() ||
@@ -83,6 +87,11 @@ MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
     return {MatchPhase::kFinal};
   }
   return {MatchPhase::kFinal, std::max(own.best_score, other.best_score)};
+}
+
+// Hit rounds that use up their allowance, in either tier, show a query that is far from all rows.
+std::uint64_t compute_match_allowance(const HitRoundsResult& own, const HitRoundsResult& other) {
+  return other.unused_allowance == 0 ? 0 : kMatchAllowanceFactor * own.unused_allowance;
 }
 
 }  // namespace kestrel::query

@@ -58,6 +58,7 @@ struct HitRoundsResult {
   State state = State::kCovered;
   float best_score = -HUGE_VALF;
   bool needs_match_round = false;  // From this best_score, and so possibly from a higher one.
+  std::uint64_t unused_allowance = UINT64_MAX;  // In index::WorkUnits.
 };
 
 enum class MatchPhase : std::uint8_t {
@@ -77,5 +78,8 @@ struct MatchStep {
 // must stop waiting for `other`.
 MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
                           const HitRoundsResult& other, bool is_other_late);
+
+// Returns the work allowance of a match round in the tier whose result is `own`.
+std::uint64_t compute_match_allowance(const HitRoundsResult& own, const HitRoundsResult& other);
 
 }  // namespace kestrel::query

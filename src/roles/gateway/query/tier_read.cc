@@ -18,11 +18,6 @@ constexpr std::size_t kMaxRoutedPartitionCount = 32;
 constexpr std::size_t kMaxNarrowPartitionCount = 8;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
-// The allowance follows the cost of hit rounds. The match round of an ordinary query without a
-// visible match costs many times as much, and must complete on a busy node too. It gets this
-// multiple of what the hit rounds have left, which is nothing for a query far from all rows.
-constexpr std::uint64_t kMatchAllowanceFactor = 8;
-
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
 void move_images(MergedHits& source, MergedHits& destination) {
@@ -269,6 +264,9 @@ void TierRead::finish_hit_rounds(Clock::time_point now) {
   const bool is_covered = get_outcome().status == RangeStatus::kCovered;
   hit_rounds_.state = is_covered ? State::kCovered : State::kIncomplete;
   hit_rounds_work_ = spent_work_;
+  hit_rounds_.unused_allowance = get_outcome().failure == Failure::kWorkLimit
+                                     ? 0
+                                     : work_allowance_ - std::min(work_allowance_, spent_work_);
   first_round_deadline_ = Deadline::max();
   if (!spec_.request.has_search()) return;
   if (!hits_.images.empty()) hit_rounds_.best_score = hits_.images.front().score;
@@ -286,11 +284,12 @@ void TierRead::advance_match_round(const HitRoundsResult& other, Clock::time_poi
   const MatchStep step =
       plan_match_step(match_phase_, hit_rounds_, other, now >= match_wait_deadline_);
   match_phase_ = step.phase;
-  if (step.best_score) start_match_round(*step.best_score, now);
+  if (step.best_score)
+    start_match_round(*step.best_score, compute_match_allowance(hit_rounds_, other), now);
   if (is_finished()) merge_deferred_hits();
 }
 
-void TierRead::start_match_round(float best_score, Clock::time_point now) {
+void TierRead::start_match_round(float best_score, std::uint64_t allowance, Clock::time_point now) {
   match_best_score_ = best_score;
   move_images(match_hits_, fallback_hits_);
   attempts_.drop_unsent_attempts();
@@ -301,9 +300,7 @@ void TierRead::start_match_round(float best_score, Clock::time_point now) {
     add_target(index).is_counted = is_counted;
   }
   coverage_.needed_end = coverage_.targets.size();
-  const std::uint64_t unused_work = work_allowance_ - std::min(work_allowance_, hit_rounds_work_);
-  attempts_.start_round(coverage_.needed_begin, {}, kMatchAllowanceFactor * unused_work,
-                        policy_.match_delay, now);
+  attempts_.start_round(coverage_.needed_begin, {}, allowance, policy_.match_delay, now);
 }
 
 void TierRead::add_remaining_partitions(Clock::time_point now) {

@@ -76,7 +76,7 @@ class TierRead {
   void continue_hit_rounds(Clock::time_point now);
   void finish_hit_rounds(Clock::time_point now);
   RouteIndexes select_match_targets(float best_score) const;
-  void start_match_round(float best_score, Clock::time_point now);
+  void start_match_round(float best_score, std::uint64_t allowance, Clock::time_point now);
   // Adds match_hits_ to a finished answer, and fallback_hits_ too if it is partial.
   void merge_deferred_hits();
 
