@@ -1,0 +1,71 @@
+# One round for the best match
+
+## Problem
+
+Release 0.4.0 failed 2,000 searches/s at 48M images on 32 cores, where 0.3.0 passed 16,000/s. Since
+[W5](w5-match-on-another-background.md), every partition searched for the best match from the best hit that its own node knew. That
+search is wide unless the hit is near. A match lies in one partition of one tier, so all others searched as for a query without one.
+The exact route for the first hit added more such partitions.
+
+## Design
+
+The hit rounds search as 0.3.0 did. One last round searches for the best match, from the best score of both tiers.
+`round_planner.h` holds the decisions as pure functions, and `TierRead` executes them.
+
+| Question | Options | Choice |
+|---|---|---|
+| Must every search pay a further message and a second walk? | Always; let a node that holds all partitions run both steps; skip the round where it adds nothing | Each index reports the best score from which its finished search suffices. The second option would make the work depend on the replica, and cannot use the other tier's score |
+| The other tier is late | Wait for it; never share; go on, and repeat | Waiting lets a cold outage cost the hot range its match. After half of its remaining time a tier starts a provisional round. That counts if the late tier has no better hit, or fails. Otherwise it is repeated, and only a partial answer has its hits |
+| Keep a provisional round's hits, since it was wider | | No: an approximate search from a lower score can find a row that the narrower one misses, so a complete answer would depend on timing |
+| `tiers=auto` | Share both ways | The hot tier uses its own score. Its match drops the cold tier from a complete answer, which would then depend on whether that tier was late |
+| A tier that waits | Keep its concurrency slot | It releases the slot. Searches that wait for a paused cold tier would otherwise fill the hot limit |
+| A tie with the best hit ([W11](w11-own-image-beyond-boundary.md)) | Seeds, as in the hit rounds | No seeds, and the next lower float as the best score. The newer of two equal rows ranks first |
+| Nodes of 0.4.0 | A feature level | None is needed. Such a node ignores the goal, does both steps and reports no sufficient score, which means that its partitions need no match round. A request without a goal asks for both steps |
+
+## The route
+
+Training plants 1,024 rows of its sample. Each query moves along the difference between two regions' means until another product is as
+near. That point has a closed form, so one pass over the sample finds it. The node's `match_ratio` is a high quantile of the boundary's distance
+per distance to the row: it may lose 0.125% of them per bisection, and at most 0.375%.
+
+| Partitions of `reference` | 2 | 4 | 8 | 49 | 192 |
+|---|---|---|---|---|---|
+| Ratio for the last hit | 0.30 | 0.33 | 0.31 | 0.38 | 0.40 |
+| Ratio for the best match | 0.79 | 0.76 | 0.77 | 0.79 | 0.77 |
+
+The ratio is cautious, because the sample is sparser than the tier and every query has the longest offset. A lower ratio for near hits was not
+tried. With twice that lost share, 8 partitions and six backgrounds of weight 0.35, 0.5 and 0.65, the route missed 0, 0 and 4 of 1,000 best
+matches, and had 24% to 29% fewer partitions than the exact one. Up to 4M rows a tier keeps the exact route, which covers W5's corpora. Routing
+nodes are immutable, so those of earlier releases keep it too.
+
+## Each change
+
+Measured with `IMAGES=48000000 PARTITIONS=4 bench/local_peak.sh --duration-s 10` at 2,000 searches/s, on 32 vCPUs of an AMD EPYC. Cells are three
+runs. The first three rows alternated on one machine and one cluster, and the fourth ran on another. Pairs are `tiers=hot` / `all`.
+
+| Version | CPU us per search | Partitions | Messages | Distances, median run | Passed |
+|---|---|---|---|---|---|
+| Before | 7,889; 9,563; 9,143 | 2.71 / 5.59 | 1.00 / 2.04 | 111,000 / 1,137,000 | 0 of 3 |
+| The match round, with the exact route | 6,490; 7,832; 7,618 | 2.72 / 5.07 | 1.76 / 3.57 | 122,000 / 712,000 | 1 of 3 |
+| And the calibrated route | 6,243; 8,405; 7,735 | 2.33 / 4.36 | 1.65 / 3.43 | 124,000 / 664,000 | 1 of 3 |
+| And the indexes' calibrated radius | 3,058; 3,148; 3,158 | 2.32 / 4.37 | 1.56 / 2.99 | 43,500 / 211,000 | 3 of 3 |
+| Release 0.3.0, alternating with the last row | 1,697; 1,746; 1,653 | 1.76 / 3.46 | 1.00 / 2.00 | 4,950 / 29,200 | 3 of 3 |
+
+The round alone saves a sixth of the CPU here, all of it with `tiers=all`. With four partitions on one node, a hot search already shared
+its best hit, and now walks twice. The calibrated route saves 0.4 / 0.7 partitions, and no CPU time that these runs can resolve. Both should gain more
+with many partitions, which was not measured. The radius gains the most.
+
+## What failed
+
+- **Only rows above the best score, under a merchant cap.** [W4](w4-small-limit-misses-match.md)'s test failed: a capped search keeps a limit below 10, and its
+  later hits had relied on the wide search. Such a search asks for both goals in its match round.
+- **An allowance of 8 times what the hit rounds had left.** The mixed peak had 0.6% to 0.7% of partial answers, and 4.5% to 7.4% for restricted buyers. Its random
+  vectors use the idle capacity, so every ordinary round must fit its allowance. The factor is now 64. To keep random vectors out, it is 0 if either tier's hit
+  rounds used up theirs.
+- **16,000 searches/s.** The cores saturate at 9,400 to 10,000, at four times the CPU of 0.3.0. Over 60% of a hot node's profile is the graph walk, which takes nine times the
+  distances of 0.3.0, and no function of the rounds exceeds 1.2% of a gateway's. A cheaper wide search in the indexes is what remains.
+
+## Tests
+
+`MatchRoundTest`, `RouterTest.MatchRouteReachesTheGarmentOnAnotherBackground` and `BothTiersTest.SearchesForTheGoalOfTheRequest`.
+`ExactSearchTest.FailuresCauseNoThirdRequestAndNoHitFromAMissingRange` now counts the requests of the hit rounds and of each match round separately.
