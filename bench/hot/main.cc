@@ -81,10 +81,12 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
 
   fmt::print(
       "{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}, \"nodes\": {}, "
-      "\"upper_nodes\": {}, \"margins\": [{:.3f}], \"scanned_layers\": [{}]}}\n",
+      "\"upper_nodes\": {}, \"margins\": [{:.3f}], \"scanned_layers\": [{}], "
+      "\"match_effort\": {:.2f}}}\n",
       load_time.count(), static_cast<double>(index->get_usage().memory_bytes) / rows.size(),
       data.graph.layers[0].nodes.size(), data.graph.layers[1].nodes.size(),
-      fmt::join(calibration.margins, ", "), fmt::join(calibration.scanned_layers, ", "));
+      fmt::join(calibration.margins, ", "), fmt::join(calibration.scanned_layers, ", "),
+      data.match_effort.load());
   return index;
 }
 

@@ -85,7 +85,7 @@ TEST(SearchPlannerTest, HotWalkYieldsEarlyToACheaperScan) {
     }
     return work;
   };
-  EXPECT_LT(measure_work(Method::kOneStep), 1.3 * measure_work(Method::kExhaustive));
+  EXPECT_LT(measure_work(Method::kOneStep), 1.22 * measure_work(Method::kExhaustive));
 }
 
 }  // namespace

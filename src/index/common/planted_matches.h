@@ -2,7 +2,8 @@
 // hits, as a garment on another background does. Both tiers use this rule.
 //
 // A stored row is the planted match. Its queries move it along the difference between the mean of
-// its own region and that of another one, until it has little lead over the other rows.
+// its own region and that of another one, until it has little lead over the other rows. If the rows
+// form separate clusters, further queries move it straight toward another cluster.
 //
 // The match effort scales that search. At 1 it follows the full geometric rule of its tier, which
 // also serves matches unlike the planted ones, but whose cost grows steeply with the density of the
@@ -11,6 +12,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,9 +32,10 @@ using MatchSearch = std::function<float(const Vector& query, std::size_t level)>
 
 // `rows` is a uniform sample of unit vectors of the index. Returns the lowest level that finds
 // rows[row_index] for each of its queries, except for those that no level serves. The last search
-// is for the farthest query.
+// is for the farthest query. A unit `direction` replaces the one between two regions.
 std::size_t measure_match_level(std::span<const Vector> rows, std::size_t row_index,
-                                const MatchSearch& find_best_score);
+                                const MatchSearch& find_best_score,
+                                std::optional<Vector> direction = std::nullopt);
 
 // Returns the level that suffices for all but 1% of kPlantedRowCount rows.
 std::size_t select_match_level(std::vector<std::size_t> levels);
@@ -42,6 +45,9 @@ std::size_t select_match_level(std::vector<std::size_t> levels);
 using TrialSearch = std::function<void(SearchQuery query, float match_effort, SearchTarget& target,
                                        HitCollector& hits)>;
 
+// Returns the stored vector of a hit, or nothing if it cannot be read.
+using VectorReader = std::function<std::optional<Vector>(const Hit& hit)>;
+
 struct PlantedRow {
   std::size_t sufficient_level = 0;
   std::size_t max_cheap_level = 0;
@@ -50,7 +56,7 @@ struct PlantedRow {
 // Searches for rows[row_index] as a cluster does: first for the hits, and then for the best match.
 // Stops each query at `max_work`.
 PlantedRow plant_row(std::span<const Vector> rows, std::size_t row_index, WorkUnits max_work,
-                     const TrialSearch& search_index);
+                     const TrialSearch& search_index, const VectorReader& read_vector);
 
 // Returns 1 if `planted_rows` is empty.
 float select_match_effort(std::span<const PlantedRow> planted_rows);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <numeric>
+
 namespace kestrel::index {
 namespace {
 
@@ -37,8 +40,37 @@ float calibrate_effort(float required_effort, float max_cheap_effort) {
         charge_work(query, seeks_match ? kCheapMatchWork * match_effort / max_cheap_effort : 0);
     if (seeks_match && match_effort >= required_effort) hits.add_hit({.score = query.vector[0]});
   };
-  return select_match_effort(
-      std::vector(kPlantedRowCount, plant_row(rows, 0, UINT64_MAX, search_index)));
+  return select_match_effort(std::vector(
+      kPlantedRowCount,
+      plant_row(rows, 0, UINT64_MAX, search_index, [&](const Hit&) { return rows[0]; })));
+}
+
+// Two clusters lie apart on the last axis. The hits of a query are in its own one, and differ from
+// it only there. Regions, which the first axis dominates, do not show that gap.
+TEST(PlantedMatchesTest, RowIsAlsoPlantedStraightAcrossAGap) {
+  constexpr std::size_t kGapAxis = kDimension - 1;
+  constexpr float kRequiredEffort = 0.8F;
+  std::vector<Vector> rows = {{0.954F}, {0, 0.436F}};
+  rows[0][kGapAxis] = 0.3F;
+  rows[1][kGapAxis] = -0.9F;
+  Vector hit_vector{};
+  const auto search_index = [&](const SearchQuery& query, float match_effort, SearchTarget&,
+                                HitCollector& hits) {
+    const bool is_across = query.vector[kGapAxis] < 0;
+    hit_vector = query.vector;
+    hit_vector[kGapAxis] = is_across ? -0.6F : 0.3F;
+    const bool is_hard = is_across && std::abs(query.vector[1]) < 0.2F;
+    const bool is_found = !is_hard || match_effort >= kRequiredEffort;
+    const float score =
+        std::inner_product(rows[0].begin(), rows[0].end(), query.vector.begin(), 0.0F);
+    hits.add_hit({.score = is_found ? score : score - 0.01F});
+  };
+  const auto calibrate_with = [&](const VectorReader& read_vector) {
+    const PlantedRow row = plant_row(rows, 0, UINT64_MAX, search_index, read_vector);
+    return select_match_effort(std::vector(kPlantedRowCount, PlantedRow{row.sufficient_level, 0}));
+  };
+  EXPECT_GE(calibrate_with([&](const Hit&) { return hit_vector; }), kRequiredEffort);
+  EXPECT_LT(calibrate_with([](const Hit&) { return std::nullopt; }), kRequiredEffort);
 }
 
 TEST(PlantedMatchesTest, EffortIsTheHighestCheapOneUnlessTheRowsNeedMore) {

@@ -351,7 +351,17 @@ index::PlantedRow plant_row(const IndexData& data, std::span<const Vector> rows,
     index::SearchStatistics statistics;
     search_index(data, query, data.calibration.load(), match_effort, target, hits, statistics);
   };
-  return index::plant_row(rows, row_index, get_max_work(data), run_search);
+  const auto read_vector = [&](const index::Hit& hit) {
+    std::optional<Vector> vector;
+    data.rows_by_image.visit_candidates(hash_id(hit.image_id), [&](std::uint32_t index) {
+      if (data.is_removed(index) || data.rows.read_field(index, kPosition) != hit.position)
+        return true;
+      vector = get_row_vector(data, data.rows.read_row(index));
+      return false;
+    });
+    return vector;
+  };
+  return index::plant_row(rows, row_index, get_max_work(data), run_search, read_vector);
 }
 
 }  // namespace

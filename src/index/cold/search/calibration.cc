@@ -114,7 +114,13 @@ class Calibrator {
                            std::min(match_effort, 1.0F), target, hits);
         if (!index::is_work_limit_error(target.status)) status.Update(target.status);
       };
-      planted_rows[index] = index::plant_row(rows, index, get_allowance(), run_search);
+      const auto read_vector = [&](const index::Hit& hit) -> std::optional<Vector> {
+        const Result<std::optional<ImageRow>> image = segment_.find_image(hit.image_id, {});
+        status.Update(image.status());
+        if (!image.ok() || !image->has_value()) return std::nullopt;
+        return decode_half_vector((*image)->vector);
+      };
+      planted_rows[index] = index::plant_row(rows, index, get_allowance(), run_search, read_vector);
       return status;
     }));
     return index::select_match_effort(planted_rows);
