@@ -479,14 +479,17 @@ TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
     // A match round is new work, which its best_score identifies. Hit rounds have none.
     std::map<std::pair<SegmentId, float>, int> request_counts;
     for (const CoverageRange& range : result->coverage.ranges) {
+      std::set<float> best_scores;
       for (const pb::ReadRequest& request : list_requests(range.tier)) {
         const pb::SearchOperation& search = request.search();
+        if (search.has_best_score()) best_scores.insert(search.best_score());
         for (const pb::SegmentTarget& target : request.targets()) {
           const std::pair key(target.segment_id(),
                               search.has_best_score() ? search.best_score() : INFINITY);
           ASSERT_LE(++request_counts[key], 2) << "trial=" << trial;
         }
       }
+      ASSERT_LE(best_scores.size(), 2) << "a provisional and a final round, trial=" << trial;
       if (range.outcome.status != RangeStatus::kMissing) continue;
       ++missing_count;
       ASSERT_EQ(std::ranges::count(result->images, range.tier, &Image::tier), 0)
