@@ -14,9 +14,17 @@ Found by a model review of release 0.4.0.
 | `shutdown()` | The kernel still sends the queued request |
 | **`connect()` to `AF_UNSPEC`, through `ctypes`** | Chosen. Linux resets the connection and drops its queue, whoever holds it. No race, and the same for TLS |
 
-It runs only after a failure: `http.client` also closes a connection whose reply it has yet to read.
+It cannot run in `close()`: `http.client` also closes a connection whose reply it has yet to read.
 **Limit.** Other systems keep the earlier behavior. Their default is `spawn`.
 **Test.** `test_fork_during_a_failed_write_leaves_no_connection`, with a fork before the handshake and before the reply, with and without TLS.
+
+## A reply before the end of the request
+
+**Symptom.** A mock proxy with a full receive window replied 504 or half-closed, and could read the rest of the write 6 s after its error. Found by an independent test.
+**Cause.** Neither a reply nor a FIN caused a reset, and a keep-alive connection returned to the pool with its send queue.
+**Fix.** Every failure to read a reply resets the connection, and so does a reply while bytes are unacknowledged (`TIOCOUTQ`, on Linux). Both use a duplicate
+of the descriptor, because `http.client` may have closed its own. Resetting after every error status was rejected: each 429 or 503 would cost an overloaded gateway a handshake.
+**Test.** `test_write_does_not_arrive_after_an_early_reply`.
 
 ## Idle connections
 

@@ -19,7 +19,8 @@ any iterable, and a `DataFrame` iterates over its column labels.
 and is strict too. Versions, log positions and categories may be padded.
 
 Every list argument of the client passes through `convert_to_list`, which refuses an `ndim` other than 1. Taking the only column of a
-table was rejected: with `header=None`, its first value may be a header.
+table was rejected: with `header=None`, its first value may be a header. An independent test then showed the same fault for a `dict`, whose keys are row indexes
+after `Series.to_dict()`, and for a `memoryview` of bytes. Both are refused, since either the keys or the values of a mapping may be the IDs.
 
 **Tests.** `test_number_forms.py` and `test_arguments.py`.
 **Cost.** A client that pads all of its IDs to one width had no collisions, and must now strip the zeros.

@@ -26,6 +26,14 @@ def fork_idle_child(stack):
     stack.callback(child.kill)
 
 
+def assert_request_incomplete(connection):
+    request = b""
+    with suppress(ConnectionResetError):
+        while not request.endswith(b"}") and (part := connection.recv(1 << 16)):
+            request += part
+    assert not request.endswith(b"}"), "the whole request has arrived"
+
+
 @pytest.mark.parametrize("has_forked", [False, True])
 def test_failed_write_does_not_arrive_later(has_forked):
     """The server's full receive window holds the request in the client's socket, as loss would."""
@@ -46,11 +54,35 @@ def test_failed_write_does_not_arrive_later(has_forked):
             write.result()
         if has_forked:
             time.sleep(2 * ATTEMPT_TIMEOUT_S)
-        request = b""
-        with suppress(ConnectionResetError):
-            while not request.endswith(b"}") and (part := connection.recv(1 << 16)):
-                request += part
-        assert not request.endswith(b"}"), "the whole request has arrived"
+        assert_request_incomplete(connection)
+
+
+@pytest.mark.parametrize("has_forked", [False, True])
+@pytest.mark.parametrize("ending", ["fin", "close", "keep-alive", "truncated"])
+def test_write_does_not_arrive_after_an_early_reply(ending, has_forked):
+    """A proxy with a full receive window ends the attempt before it has read the body."""
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        listener.settimeout(60)
+        client = Client(f"http://127.0.0.1:{listener.getsockname()[1]}", "key", retry_timeout_s=0)
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        write = pool.submit(client.relist_products, range(10**9, 10**9 + 1000))
+        connection = stack.enter_context(listener.accept()[0])
+        connection.settimeout(60)
+        connection.recv(1, socket.MSG_PEEK)
+        if has_forked:
+            fork_idle_child(stack)
+        if ending != "fin":
+            size, option = (9, "close") if ending == "truncated" else (4, ending)
+            headers = f"Content-Length: {size}\r\nConnection: {option}"
+            connection.sendall(f"HTTP/1.1 504 Timeout\r\n{headers}\r\n\r\nlate".encode())
+        if ending in ("fin", "truncated"):
+            connection.shutdown(socket.SHUT_WR)
+        with pytest.raises(UnavailableError) as failure:
+            write.result()
+        assert ending in ("fin", "truncated") or "late" in str(failure.value)
+        assert_request_incomplete(connection)
 
 
 def accept_tls_connection(listener, directory):

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from kestrel_search import Buyer, Client, Rules, VisibilityChange
+from kestrel_search.encoding import encode_ids
 from tests.python_client.test_retries import start_server  # noqa: F401
 
 VECTOR = np.ones(64)
@@ -72,6 +73,20 @@ def test_table_is_refused_as_a_list(server, name):
     with pytest.raises(TypeError, match=f"{name.split()[0]} must have one dimension"):
         (LIST_CALLS | OTHER_LIST_CALLS)[name](Client(server.url, "key"), Table())
     assert server.requests == []
+
+
+@pytest.mark.parametrize("name", LIST_CALLS | OTHER_LIST_CALLS)
+@pytest.mark.parametrize("values", [{0: 1001}, memoryview(b"4")], ids=["mapping", "memoryview"])
+def test_keys_and_bytes_are_refused_as_a_list(server, name, values):
+    """DataFrame.to_dict() gives {row_index: id}, and psycopg2 returns bytes as a memoryview."""
+    with pytest.raises(TypeError, match=f"{name.split()[0]} must"):
+        (LIST_CALLS | OTHER_LIST_CALLS)[name](Client(server.url, "key"), values)
+    assert server.requests == []
+
+
+@pytest.mark.parametrize("ids", [{7: 0}.keys(), {0: 7}.values(), memoryview(np.array([7]))])
+def test_view_of_ids_is_a_list(ids):
+    assert encode_ids(ids, "image_ids") == ["7"]
 
 
 @pytest.mark.parametrize("name", LIST_CALLS | SCALAR_CALLS)

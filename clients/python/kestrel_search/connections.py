@@ -12,6 +12,10 @@ from typing import Any
 import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
 
+if sys.platform == "linux":
+    import fcntl
+    import termios
+
 CONNECTIONS_PER_GATEWAY = 32
 # Below the time after which load balancers and NAT devices forget an idle connection.
 KEEPALIVE_IDLE_S = 30
@@ -25,27 +29,41 @@ class _Connection(HTTPConnection):
     _answered_socket: object = None
 
     def request(self, *arguments: Any, **options: Any) -> None:
-        with self._handle_failure():
-            super().request(*arguments, **options)
+        try:
+            with self._detect_stale_connection():
+                super().request(*arguments, **options)
+        except ConnectionError:
+            raise  # urllib3 may still call getresponse(), and a reset would discard the reply.
+        except BaseException:
+            if self.sock is not None:
+                _reset_connection(self.sock.fileno())
+            raise
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
-        with self._handle_failure():
-            response = super().getresponse()
+        """Read the whole reply. A proxy may send it before the whole request has arrived."""
+        descriptor = socket.dup(self.sock.fileno())  # http.client may close self.sock.
+        try:
+            with self._detect_stale_connection():
+                response = super().getresponse()
+            if _count_unacknowledged_bytes(descriptor) > 0:
+                _reset_connection(descriptor)
+                self.close()
+        except BaseException:
+            _reset_connection(descriptor)
+            raise
+        finally:
+            socket.close(descriptor)
         self._answered_socket = self.sock
         return response
 
     @contextmanager
-    def _handle_failure(self) -> Iterator[None]:
+    def _detect_stale_connection(self) -> Iterator[None]:
         is_reused = self.sock is not None and self.sock is self._answered_socket
         try:
             yield
         except (ConnectionError, ssl.SSLEOFError) as error:
             if is_reused:
                 raise StaleConnectionError(*error.args) from error
-            raise
-        except BaseException:
-            if self.sock is not None:
-                _reset_connection(self.sock)
             raise
 
 
@@ -75,16 +93,22 @@ def create_pool_manager(
     return manager
 
 
-def _reset_connection(connection: socket.socket) -> None:
+def _count_unacknowledged_bytes(descriptor: int) -> int:
+    """Return 0 on systems other than Linux."""
+    byte_count = ctypes.c_int()
+    if sys.platform == "linux":
+        fcntl.ioctl(descriptor, termios.TIOCOUTQ, byte_count)
+    return byte_count.value
+
+
+def _reset_connection(descriptor: int) -> None:
     """Drop unsent bytes. close() does not, while a forked child holds the descriptor.
 
     Linux dissolves a connection that is connected to AF_UNSPEC, which Python cannot express.
     """
     if sys.platform == "linux":
         unspecified_address = bytes(16)
-        ctypes.CDLL(None).connect(
-            connection.fileno(), unspecified_address, len(unspecified_address)
-        )
+        ctypes.CDLL(None).connect(descriptor, unspecified_address, len(unspecified_address))
 
 
 def _make_socket_options(send_timeout_s: float) -> list[tuple[int, int, int | bytes]]:

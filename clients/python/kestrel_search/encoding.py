@@ -178,8 +178,18 @@ def _encode_field(name: str, value: Any) -> Any:
 
 def convert_to_list(values: Iterable[Any], name: str) -> list[Any]:
     """Iterating gives the IDs 4 and 2 for the string "42", and column labels for a DataFrame."""
-    if isinstance(values, str | bytes | bytearray) or not isinstance(values, Iterable):
+    is_byte_view = isinstance(values, memoryview) and values.itemsize == 1
+    if (
+        is_byte_view
+        or isinstance(values, str | bytes | bytearray)
+        or not isinstance(values, Iterable)
+    ):
         raise TypeError(f"{name} must be a collection, got {values!r}")
+    if isinstance(values, Mapping):
+        raise TypeError(
+            f"{name} must not be a mapping, got a {type(values).__name__}; pass its keys() or "
+            "values()"
+        )
     if (dimension_count := getattr(values, "ndim", 1)) != 1:
         raise TypeError(
             f"{name} must have one dimension, got a {type(values).__name__} with "
