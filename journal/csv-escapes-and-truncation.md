@@ -19,7 +19,7 @@ The second option refused valid files, because the wrong rule can end a record e
 output is an ordinary file. In the refused examples that were read, the first escape lay in the last column, where the wrong rule joins or divides records.
 
 **The same shift without a backslash.** An unquoted `Jeans, blue`, or a quote that is not escaped at all, also adds a cell. Surplus empty cells stay
-accepted, since some writers end every row with a delimiter. They are refused if an imported column follows an unknown one and only some rows have them.
+accepted, since some writers end every row with a delimiter. They are refused if an imported column follows an unknown or unnamed one (the first version missed the latter) and only some rows have them.
 A file in which every row shifts equally has the bytes of a valid one.
 
 ## Headers
@@ -36,7 +36,7 @@ without a final terminator.
 |---|---|
 | Refuse every unterminated row | Refuses many files whose last cell is a title or ends in `Z` |
 | Compare the cell's length with the other rows | Misses 10000 cut to 1000 at the end of a sorted file |
-| **Refuse if more text could change an imported value** | Chosen. The field's own parser tries four suffixes. A missing later column counts too |
+| **Refuse if more text could change an imported value** | Chosen. The field's own parser tries five suffixes. The fifth, a UTC offset, was missing at first, so a time cut after its microseconds got the zone of `--time-zone`. A missing later column counts too |
 
 **Cost.** A complete file that ends in an unquoted ID needs a terminator or `--allow-unterminated-row`.
 

@@ -23,6 +23,16 @@ Paths count as typed, not as absolute ones, because the working directory is no 
 An unnamed column is accepted only if each cell is blank or its row's index or number, which cannot hide a row. The lines of rules files stay
 strict with every option: `--ignore-other-fields`, passed for a title, must not drop a misspelled `blocked_buyer`.
 
+## Finds of an independent test
+
+- `rules/mode=suspended/part-0.json` with `--ignore-other-fields --merchant-mode public` published a suspended merchant: the paths of state files were
+  read like those of images, so `mode` was unknown and ignorable. The mode now applies, because Spark's `partitionBy("mode")` is an ordinary output.
+  A line that disagrees is an error, since either value may be the restriction. The other optional fields of state lines are refused in a path; lists cannot be partition keys.
+- `merchant_id=5_status=deleted.json` passed if the rows had their own merchant. Parsing every path value was rejected: it would refuse `merchant_id=5.json` and
+  `uploaded_at=2026-01/` for complete rows. A name now extends to the last `=`, which makes that component unknown.
+- `--ignore-field category_id` ignored a path component, but no column. It now covers both optional fields everywhere, as part of the signature, and is refused for an ID.
+- A cell `null` gave category 0 where an empty one gave the path's value. One function now recognizes nulls for every field.
+
 **Tests.** `test_import_unknown_fields.py`, and two in `test_import_resume.py`.
 **Cost.** Every file with a title or a price needs an option, which the error prints. The word lists, the value rules and the parser of
 ambiguous dates, about 600 lines, are gone.

@@ -94,6 +94,12 @@ def test_text_that_would_shift_the_columns_is_refused(tmp_path, title, message, 
         check_csv_text(tmp_path, text, 2, IGNORE_OPTION)
 
 
+def test_shift_after_a_column_without_a_name_is_refused(tmp_path):
+    text = "image_id,product_id,merchant_id,,category_id\n1,1,1,Jeans, 32,\n2,1,1,Hat,7\n"
+    with pytest.raises(RuntimeError, match="has 5 cells"):
+        check_csv_text(tmp_path, text, 2, IGNORE_OPTION)
+
+
 @pytest.mark.parametrize(
     "text",
     [
@@ -126,6 +132,7 @@ def test_ordinary_headers_and_rows_equal_the_clean_form(tmp_path, text):
         ("merchant_id,title,category_id", '4001,"Hat, red"', False),
         ("merchant_id,uploaded_at", f"4001,{TIME}", True),
         ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:00.25+05:30", True),
+        ("merchant_id,uploaded_at", "4001,2026-01-31T19:00:00.123456+05:00", True),
         ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:00+05", False),
         ("merchant_id,uploaded_at", "4001,2026-01-31 19:00:07", False),
         ("merchant_id,uploaded_at", "4001,1700000000123", True),

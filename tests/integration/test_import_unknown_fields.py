@@ -7,7 +7,7 @@ import subprocess
 import numpy as np
 import pytest
 
-from tests.harness.images import make_image
+from tests.harness.images import get_hit_ids, make_image, make_vector
 from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.integration.test_import_files import check_files, write_json_lines
 from tests.integration.test_import_forms import IGNORE_OPTION, TIME, check_csv_row, check_csv_text
@@ -134,6 +134,44 @@ def test_known_path_components_are_values_of_the_rows(tmp_path):
         check_row("category_id=hats", row)
 
 
+def test_path_component_with_two_fields_is_unknown(tmp_path):
+    path = write_rows(tmp_path, "merchant_id=5_status=deleted.json", [make_image(1)])
+    with pytest.raises(RuntimeError, match='unknown field "merchant_id=5_status"'):
+        check_files("--jsonl", path)
+    assert "files:1:" in check_files("--jsonl", path, "--ignore-field", "merchant_id=5_status")
+
+
+@pytest.mark.parametrize("cell", ["null", "NULL", "\\N", "", " "])
+@pytest.mark.parametrize(("name", "value"), [("category_id", 12), ("uploaded_at", TIME)])
+def test_null_cell_gets_the_value_of_the_path(tmp_path, name, value, cell):
+    text = f"image_id,product_id,merchant_id,{name}\n1,1,1,{{}}\n"
+    directory = tmp_path / f"{name}={value}"
+    directory.mkdir()
+    expected = check_csv_text(tmp_path, text.format(value), 1)
+    assert check_csv_text(directory, text.format(cell), 1) == expected
+
+
+@pytest.mark.parametrize(("name", "value"), [("category_id", 32), ("uploaded_at", TIME)])
+def test_ignored_optional_field_is_not_imported(tmp_path, name, value):
+    def get_fingerprint(output):
+        return re.search(r"files:1:\w+", output)[0]
+
+    header = "image_id,product_id,merchant_id"
+    expected = get_fingerprint(check_csv_text(tmp_path, f"{header}\n1,1,1\n", 1))
+    options = ["--ignore-field", name]
+    text = f"{header},{name}\n1,1,1,{value}\n"
+    assert get_fingerprint(check_csv_text(tmp_path, text, 1)) != expected
+    assert get_fingerprint(check_csv_text(tmp_path, text, 1, *options)) == expected
+    row = dict.fromkeys(header.split(","), 1) | {"vector": [1] * 64, name: value}
+    path = write_rows(tmp_path, "0.json", [row])
+    assert get_fingerprint(check_files("--jsonl", path, *options)) == expected
+
+
+def test_required_field_cannot_be_ignored(tmp_path):
+    with pytest.raises(RuntimeError, match="every row needs its merchant_id"):
+        check_csv_row(tmp_path, {}, "--ignore-field", "Merchant ID")
+
+
 def test_csv_file_and_vectors_of_different_partitions_are_refused(tmp_path):
     for category in (1, 2):
         (tmp_path / f"category_id={category}").mkdir()
@@ -148,6 +186,43 @@ def test_rules_file_may_have_no_unknown_field_with_any_option(tmp_path):
     rules_path = write_rows(tmp_path, "rules.jsonl", [{"merchant_id": 1, "blocked_buyer": [7]}])
     with pytest.raises(RuntimeError, match="blocked_buyer: unknown field"):
         check_files("--jsonl", images_path, "--visibility", rules_path, IGNORE_OPTION)
+
+
+@pytest.mark.parametrize(
+    ("option", "directory", "line", "message"),
+    [
+        ("--visibility", "blocked_buyers=7", {}, '"blocked_buyers" cannot be read from a path'),
+        ("--visibility", "approvedBuyers=7", {}, "cannot be read from a path"),
+        ("--visibility", "excluded_regions=DE", {}, "cannot be read from a path"),
+        ("--visibility", "day=1,mode=suspended", {}, "cannot be read from a path"),
+        ("--visibility", "mode=banned", {}, 'mode is "banned", expected one of public'),
+        ("--visibility", "mode=suspended/mode=public", {}, "two modes"),
+        ("--visibility", "mode=suspended", {"mode": "public"}, "mode differs"),
+        ("--versions", "age_hours=3", {"type": "listing", "id": 1, "version": 2}, "cannot be read"),
+    ],
+)
+def test_no_option_drops_a_field_in_the_path_of_a_state_file(
+    tmp_path, option, directory, line, message
+):
+    images_path = write_rows(tmp_path, "images.jsonl", [make_image(1)])
+    if option == "--visibility":
+        line = {"merchant_id": 1} | line
+    path = write_rows(tmp_path, f"{directory}/0.json", [line])
+    for options in ([], [IGNORE_OPTION], ["--ignore-field", directory.rpartition("=")[0]]):
+        with pytest.raises(RuntimeError, match=message):
+            check_files("--jsonl", images_path, option, path, *options)
+
+
+@pytest.mark.parametrize("options", [[], ["--as-uploads", IGNORE_OPTION]])
+def test_mode_in_the_path_of_a_rules_file_applies(cluster, tmp_path, options):
+    images = [make_image(index, merchant_id=index) for index in (1, 2, 3)]
+    options = [*options, "--jsonl", write_rows(tmp_path, "images.jsonl", images), "--visibility"]
+    for merchant_id, mode in enumerate(["suspended", "__HIVE_DEFAULT_PARTITION__"], 1):
+        options.append(write_rows(tmp_path, f"mode={mode}/0.json", [{"merchant_id": merchant_id}]))
+    cluster.run_cli("import", "--merchant-mode=public", *options)
+    body = {"vector": make_vector(1), "buyer": {"id": "7", "region": "DE"}, "timeout_ms": 5000}
+    body["min_log_position"] = wait_for_writes(cluster.gateway)
+    assert sorted(get_hit_ids(cluster.gateway.call_endpoint("POST", "/v1/search", body))) == [2, 3]
 
 
 @pytest.mark.parametrize("options", [[], ["--as-uploads"]])

@@ -63,9 +63,10 @@ class CsvReader final : public bulk_import::BlockReader {
   Status map_columns() {
     bool has_unknown_column = false;
     for (std::size_t column = 0; column < header_.size(); ++column) {
-      const std::optional<Field> field = find_field(header_[column]);
+      const std::optional<Field> field = context_.find_imported_field(header_[column]);
       if (trim_whitespace(header_[column]).empty()) {
         unnamed_columns_.push_back(column);
+        has_unknown_column = true;
       } else if (!field || field == kVector) {
         context_.add_unknown_field(header_[column], reader_.get_line_number());
         has_unknown_column = true;

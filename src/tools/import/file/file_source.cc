@@ -56,10 +56,19 @@ class FileSource final : public bulk_import::RowSource {
     signature_ =
         compute_checksum(fmt::format("{} {}", parsing.time_zone ? parsing.time_zone->name() : "",
                                      parsing.allows_ambiguous_times));
+    for (const Field field : {kImageId, kProductId, kMerchantId}) {
+      if (!parsing.has_name(kFieldNames[field])) continue;
+      return make_error(StatusCode::kInvalidArgument, "--ignore-field: every row needs its {}",
+                        kFieldNames[field]);
+    }
+    for (const Field field : {kUploadedAt, kCategoryId}) {
+      ignored_fields_[field] = parsing.has_name(kFieldNames[field]);
+      if (ignored_fields_[field]) signature_ = compute_checksum(kFieldNames[field], signature_);
+    }
     ASSIGN_OR_RETURN(state_files_.delistings, open_input_paths(options_.delisted_paths));
     ASSIGN_OR_RETURN(state_files_.rules, open_input_paths(options_.rules_paths));
     ASSIGN_OR_RETURN(state_files_.versions, open_input_paths(options_.version_paths));
-    ASSIGN_OR_RETURN(state_, read_catalog_state(state_files_, options_));
+    ASSIGN_OR_RETURN(state_, read_catalog_state(state_files_, options_, unknown_fields_));
     signature_ = compute_checksum(state_.fingerprint, signature_);
     for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
       sizes_.push_back(0);
@@ -80,7 +89,7 @@ class FileSource final : public bulk_import::RowSource {
                                                  TimeMs /*start_time_ms*/) const override {
     const InputPath& text = text_files_[file_index];
     const FileContext context{text.name, path_values_[file_index], options_.parsing,
-                              unknown_fields_};
+                              unknown_fields_, ignored_fields_};
     Result<std::unique_ptr<BlockReader>> reader;
     if (file_index < vector_files_.size()) {
       ASSIGN_OR_RETURN(VectorFile vectors, VectorFile::open(vector_files_[file_index].path));
@@ -130,13 +139,6 @@ class FileSource final : public bulk_import::RowSource {
             compute_checksum(fmt::format("{} {} {}", index, field, *values[field]), signature_);
       }
     }
-    for (const auto* files :
-         {&state_files_.delistings, &state_files_.rules, &state_files_.versions}) {
-      for (const InputPath& input : *files) {
-        PathValues unused_values;  // Each line must name its own item.
-        RETURN_IF_ERROR(read_path(input, unused_values));
-      }
-    }
     // Otherwise one error lists them together with the fields of the rows.
     return text_files_.empty() ? check_unknown_fields() : Status();
   }
@@ -172,6 +174,7 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
   std::vector<PathValues> path_values_;  // By text file.
+  std::bitset<kFieldCount> ignored_fields_;
   StateFiles state_files_;
   std::vector<std::uint64_t> sizes_;
   bulk_import::CatalogState state_;

@@ -1,12 +1,18 @@
 // What the readers of all text formats share.
 #pragma once
 
+#include <bitset>
+
 #include "tools/import/file/row_parser.h"
 
 namespace kestrel::import_file {
 
 // The referenced objects must outlive the file's reader.
 struct FileContext {
+  std::optional<Field> find_imported_field(std::string_view name) const {
+    const std::optional<Field> field = find_field(name);
+    return field && ignored_fields[*field] ? std::nullopt : field;
+  }
   void add_unknown_field(std::string_view name, std::uint64_t line_number) const {
     unknown_fields.add_field(name, file_name, line_number);
   }
@@ -15,6 +21,7 @@ struct FileContext {
   const PathValues& path_values;
   const ParseOptions& options;
   UnknownFields& unknown_fields;
+  std::bitset<kFieldCount> ignored_fields;  // The optional ones that --ignore-field names.
 };
 
 // The unparsed rows of a block.

@@ -40,7 +40,7 @@ class ObjectParser {
       std::string_view name;
       ondemand::value value;
       if (member.unescaped_key().get(name) || member.value().get(value)) return make_syntax_error();
-      const std::optional<Field> field = find_field(name);
+      const std::optional<Field> field = context_.find_imported_field(name);
       if (!field) {
         if (!unknown_names_.contains(name))
           context_.add_unknown_field(*unknown_names_.emplace(name).first, line_number);

@@ -25,19 +25,25 @@ std::string decode_path_value(std::string_view text) {
 
 }  // namespace
 
+std::vector<PathField> list_path_fields(const std::string& path) {
+  std::vector<PathField> fields;
+  for (const Path& component : Path(path).lexically_normal()) {
+    const std::string& text = component.native();
+    const std::size_t separator = text.rfind('=');
+    if (separator == 0 || separator == std::string::npos) continue;
+    fields.push_back({text.substr(0, separator), decode_path_value(text.substr(separator + 1))});
+  }
+  return fields;
+}
+
 Status read_path_fields(const std::string& path, const IgnoreOptions& options, PathValues& values,
                         UnknownFields& unknown_fields) {
-  for (const Path& component : Path(path).lexically_normal()) {
-    const std::string_view text = component.native();
-    const std::size_t separator = text.find('=');
-    if (separator == 0 || separator == std::string_view::npos) continue;
-    const std::string_view name = text.substr(0, separator);
+  for (const auto& [name, value] : list_path_fields(path)) {
     const std::optional<Field> field = find_field(name);
     if (!field || field == kVector || options.has_name(name)) {
       unknown_fields.add_field(name, path, 0);
       continue;
     }
-    const std::string value = decode_path_value(text.substr(separator + 1));
     if (const auto previous = std::exchange(values[*field], value); previous && previous != value) {
       return make_error(
           StatusCode::kInvalidArgument,

@@ -1,6 +1,6 @@
 #include "tools/import/file/row_parser.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <charconv>
@@ -18,6 +18,14 @@ Status make_value_error(Field field, std::string_view text, std::string_view pro
                     problem);
 }
 
+// Returns the trimmed text, which is empty for a null as databases write it.
+std::string_view trim_value(std::optional<std::string_view> text) {
+  const std::string_view value = trim_whitespace(text.value_or(""));
+  return value == "\\N" || (value.size() == 4 && absl::EqualsIgnoreCase(std::string(value), "null"))
+             ? ""
+             : value;
+}
+
 Result<std::uint64_t> parse_integer(Field field, std::string_view text) {
   if (text.empty())
     return make_error(StatusCode::kInvalidArgument, "{}: missing", kFieldNames[field]);
@@ -33,7 +41,7 @@ Result<std::uint64_t> parse_integer(Field field, std::string_view text) {
 }
 
 Result<std::uint64_t> parse_category(std::string_view text) {
-  if (text.empty() || absl::AsciiStrToLower(std::string(text)) == "null" || text == "\\N") return 0;
+  if (text.empty()) return 0;
   const Result<std::uint64_t> id = parse_integer(kCategoryId, text);
   if (id.ok() && *id <= std::numeric_limits<CategoryId>::max()) return *id;
   return make_value_error(kCategoryId, text, "is not an integer from 0 to 65535");
@@ -42,7 +50,7 @@ Result<std::uint64_t> parse_category(std::string_view text) {
 // `text` is absent if the row has no such field. Requires that `field` is not kVector.
 Result<std::uint64_t> parse_field(Field field, std::optional<std::string_view> text,
                                   const ParseOptions& options) {
-  const std::string_view value = trim_whitespace(text.value_or(""));
+  const std::string_view value = trim_value(text);
   if (field == kCategoryId) return parse_category(value);
   if (field != kUploadedAt) return parse_integer(field, value);
   if (value.empty()) {
@@ -83,7 +91,7 @@ std::optional<Field> find_field(std::string_view name) {
 Result<ImageRow> parse_row(const RawRow& raw, const PathValues& path_values,
                            const ParseOptions& options) {
   const auto read_field = [&](Field field) {
-    const bool uses_path = path_values[field] && raw.texts[field].value_or("").empty();
+    const bool uses_path = path_values[field] && trim_value(raw.texts[field]).empty();
     return parse_field(field, uses_path ? *path_values[field] : raw.texts[field], options);
   };
   ImageRow row{};
@@ -100,8 +108,9 @@ Result<ImageRow> parse_row(const RawRow& raw, const PathValues& path_values,
 }
 
 bool may_be_truncated(Field field, std::string_view text, const ParseOptions& options) {
-  // A digit, a fraction of a second, the seconds of a time or minutes of an offset, a time of day.
-  constexpr std::string_view kSuffixes[] = {"1", ".4", ":30", " 01:00"};
+  // A digit, a fraction of a second, the seconds of a time or minutes of an offset, a time of day,
+  // and an offset that differs from that of every zone and moves no time into the future.
+  constexpr std::string_view kSuffixes[] = {"1", ".4", ":30", " 01:00", "+23:00"};
   const std::string prefix(trim_whitespace(text));
   if (prefix.empty()) return true;
   // The parser would accept seconds after the minutes of a UTC offset, but no zone has any.

@@ -1,5 +1,8 @@
 #include "tools/import/file/state_files.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -8,6 +11,7 @@
 #include "roles/gateway/write_json.h"
 #include "tools/import/file/json_lines_file.h"
 #include "tools/import/file/line_reader.h"
+#include "tools/import/file/path_fields.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -33,6 +37,58 @@ Status visit_file_lines(const InputPath& input, http::JsonVisitor visit) {
 Status visit_lines(const InputPath& path, http::JsonVisitor visit) {
   const Status status = visit_file_lines(path, visit);
   return status.ok() ? status : make_error(status.code(), "{}: {}", path.name, get_message(status));
+}
+
+// Refuses a component that may name one of `optional_names`, the normalized fields whose absence
+// from a line is no error. No option may drop such a value.
+Status check_path_field(const InputPath& input, const PathField& field,
+                        std::initializer_list<std::string_view> optional_names,
+                        UnknownFields& unknown_fields) {
+  const std::string name = normalize_name(field.name);
+  const bool has_several_fields = name.find('=') != std::string::npos;
+  if (std::ranges::any_of(optional_names, [&](std::string_view optional_name) {
+        return has_several_fields
+                   ? (name + '=').find(std::string(optional_name) + '=') != std::string::npos
+                   : name == optional_name;
+      })) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{}: path: {} cannot be read from a path, nor ignored; put the field into "
+                      "the file's lines and remove it from the path",
+                      input.name, quote_text(field.name));
+  }
+  if (!find_field(name)) unknown_fields.add_field(field.name, input.name, 0);
+  return {};
+}
+
+// Checks the path of a rules file. Returns MERCHANT_MODE_UNSPECIFIED if it has no mode.
+Result<pb::MerchantMode> read_path_mode(const InputPath& input, UnknownFields& unknown_fields) {
+  std::optional<std::string> mode_name;
+  for (const PathField& field : list_path_fields(input.name)) {
+    if (normalize_name(field.name) != "mode") {
+      RETURN_IF_ERROR(check_path_field(
+          input, field, {"mode", "approvedbuyers", "blockedbuyers", "excludedregions"},
+          unknown_fields));
+    } else if (const auto previous = std::exchange(mode_name, field.value);
+               previous && previous != field.value) {
+      return make_error(StatusCode::kInvalidArgument, "{}: path: has two modes", input.name);
+    }
+  }
+  if (!mode_name || mode_name->empty()) return pb::MERCHANT_MODE_UNSPECIFIED;
+  const auto* const match = std::ranges::find(gateway::kModeNames, *mode_name);
+  if (match != std::end(gateway::kModeNames))
+    return static_cast<pb::MerchantMode>(match - std::begin(gateway::kModeNames) + 1);
+  return make_error(StatusCode::kInvalidArgument, "{}: path: mode is {}, expected one of {}",
+                    input.name, quote_text(*mode_name), fmt::join(gateway::kModeNames, ", "));
+}
+
+Status check_paths(const std::vector<InputPath>& inputs,
+                   std::initializer_list<std::string_view> optional_names,
+                   UnknownFields& unknown_fields) {
+  for (const InputPath& input : inputs) {
+    for (const PathField& field : list_path_fields(input.name))
+      RETURN_IF_ERROR(check_path_field(input, field, optional_names, unknown_fields));
+  }
+  return {};
 }
 
 class RuleWriteBuilder {
@@ -61,16 +117,20 @@ class RuleWriteBuilder {
 };
 
 // Appends the blocks and regions, then the approvals, then the modes. Returns the merchant count.
-Result<std::size_t> read_rules(const std::vector<InputPath>& paths,
+Result<std::size_t> read_rules(const std::vector<InputPath>& paths, UnknownFields& unknown_fields,
                                std::vector<pb::Write>& writes) {
   RuleWriteBuilder restrictions;
   RuleWriteBuilder grants;
   std::map<MerchantId, pb::MerchantMode> modes;
   std::size_t line_count = 0;
+  pb::MerchantMode path_mode = pb::MERCHANT_MODE_UNSPECIFIED;
   const auto read_line = [&](const http::JsonValue& line) {
     ++line_count;
     pb::VisibilityChange rules;
     gateway::read_merchant_rules(line, rules);
+    if (rules.mode() == pb::MERCHANT_MODE_UNSPECIFIED) rules.set_mode(path_mode);
+    if (path_mode != pb::MERCHANT_MODE_UNSPECIFIED && rules.mode() != path_mode)
+      line.report_error("mode differs from the one in the file's path");
     const MerchantId id = rules.merchant_id();
     for (const BuyerId buyer : rules.block_buyers())
       restrictions.add_item(id).add_block_buyers(buyer);
@@ -85,6 +145,7 @@ Result<std::size_t> read_rules(const std::vector<InputPath>& paths,
     }
   };
   for (const InputPath& path : paths) {
+    ASSIGN_OR_RETURN(path_mode, read_path_mode(path, unknown_fields));
     RETURN_IF_ERROR(visit_lines(path, read_line));
     if (std::exchange(line_count, 0) > 0) continue;
     return make_error(StatusCode::kInvalidArgument,
@@ -161,10 +222,14 @@ Result<std::size_t> read_versions(const std::vector<InputPath>& paths,
 }  // namespace
 
 Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
-                                                     const FileSourceOptions& options) {
+                                                     const FileSourceOptions& options,
+                                                     UnknownFields& unknown_fields) {
+  RETURN_IF_ERROR(check_paths(files.delistings, {}, unknown_fields));
+  RETURN_IF_ERROR(check_paths(files.versions, {"agehours"}, unknown_fields));
   bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
   ASSIGN_OR_RETURN(const auto product_count, read_delistings(files.delistings, state.writes));
-  ASSIGN_OR_RETURN(const auto merchant_count, read_rules(files.rules, state.writes));
+  ASSIGN_OR_RETURN(const auto merchant_count,
+                   read_rules(files.rules, unknown_fields, state.writes));
   ASSIGN_OR_RETURN(const auto version_count, read_versions(files.versions, state.writes));
   if (version_count > 0) fmt::print("Read {} versions.\n", version_count);
   std::uint64_t checksum = 0;

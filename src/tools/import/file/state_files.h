@@ -17,8 +17,10 @@ struct StateFiles {
   std::vector<InputPath> versions;
 };
 
-// The lists of several lines of one merchant are combined. Prints a summary.
+// The lists of several lines of one merchant are combined. A component `mode=` of a rules file's
+// path applies to its lines. Adds unrelated components to `unknown_fields`. Prints a summary.
 Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
-                                                     const FileSourceOptions& options);
+                                                     const FileSourceOptions& options,
+                                                     UnknownFields& unknown_fields);
 
 }  // namespace kestrel::import_file
