@@ -23,6 +23,7 @@ which then run again, and an import is discarded.
 
 Backups, exports, garbage collection and repair requests only ask the leader what it knows. Its delay of 2 s is harmless: the first two
 verify checksums and fail on a missing file, the collector keeps the predecessors of a missing build, and a rebuild passes the rule above.
+The first version refused an import that began right after the current store's return, so the report must now last 5 s.
 
 ## Cost
 

@@ -95,7 +95,6 @@ def test_commands_and_garbage_collection_refuse_the_copy(cluster, copy_path, tmp
     assert garbage_path.exists()
 
     swap_while_paused(cluster, copy_path)
-    advance_marker(cluster)
     cluster.run_cli(*IMPORT_ARGUMENTS)
     assert_store_holds_rows(cluster, ROW_COUNT)
 
