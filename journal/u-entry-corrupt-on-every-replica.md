@@ -12,7 +12,7 @@ replica was erased before it had reported that. It then needs an entry that no p
 nothing while the log is available. With the peers' snapshots in a later segment, this showed in 3 of 3 runs. With a wait for that
 replica before its erasure, it showed in 0 of 2. Any erased or new replica meets the same wait, without a forced recovery.
 
-**Open, not attempted.** No further write is lost, and no answer is wrong. A replica must not skip the entry by itself: its log would
+**Open in 0.4.0, [fixed since](unreadable-log-entry.md).** No further write is lost, and no answer is wrong. A replica must not skip the entry by itself: its log would
 begin after it, and nothing shows that the earlier records are archived. A fix needs a way for the operator to make a running
 replica give up entries, which discards data.
 

@@ -205,31 +205,34 @@ TEST(ScrubberReadErrorTest, UnreadableSnapshotIsReplaced) {
   EXPECT_TRUE(scheduler.run_until([&] { return scheduler.counters["snapshots"] > 1; }, 700'000));
 }
 
-TEST(ScrubberReadErrorTest, KnownIssueEntryThatNoReplicaCanReadBlocksAnErasedReplica) {
+// The entry has no record, so the archive lacks nothing.
+TEST(ScrubberReadErrorTest, EntryThatNoReplicaCanReadDoesNotBlockAnErasedReplica) {
   LogOptions options;
   options.replica.snapshot_interval_entries = 10;
+  options.replica.segment_bytes = 1000;
   options.replica.cached_entry_bytes = 0;
+  options.settings.log_trim = false;
   Scenario scenario(3, 1, options);
   SimulatedLog& log = scenario.log;
+  pb::LogCommand command;
+  command.mutable_open_log();
+  log.propose_command(scenario.a, command.SerializeAsString(), [](const auto&) {});
   log.propose_command(scenario.a, "unreadable", [](const auto&) {});
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(scenario.commit_command());
-  const auto set_read_errors = [&](bool has_errors) {
-    for (const int index : {scenario.a, scenario.b}) {
-      log.get_machine(index).disk.should_fail_read = [has_errors](auto bytes) {
-        return has_errors && bytes.find("unreadable") != bytes.npos;
-      };
-    }
-  };
-  const auto wait_for_recovery = [&] {
-    return scenario.scheduler.run_until([&] { return log.has_recovered(scenario.c); }, 60'000);
-  };
-  set_read_errors(true);
+  for (const int index : {scenario.a, scenario.b}) {
+    log.get_machine(index).disk.should_fail_read = [](auto bytes) {
+      return bytes.find("unreadable") != bytes.npos;
+    };
+  }
   scenario.restart_with_disk(scenario.c, {});
-  for (const int index : {scenario.a, scenario.b}) scenario.get_driver(index).force_recovery();
-  const bool has_recovered = wait_for_recovery();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
-  set_read_errors(false);
-  EXPECT_TRUE(wait_for_recovery());
+  EXPECT_TRUE(scenario.scheduler.run_until([&] { return log.has_recovered(scenario.c); }, 60'000));
+
+  const raft::Index first_index = log.get_consensus(scenario.a).get_log().get_first_index();
+  ASSERT_GT(first_index, 1);
+  log.crash_replica(scenario.a);
+  log.get_machine(scenario.a).disk.should_fail_read = [](auto) { return false; };
+  log.start_replica(scenario.a);
+  EXPECT_EQ(log.get_consensus(scenario.a).get_log().get_first_index(), first_index);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ using enum ProblemKind;
 
 // Heartbeat metrics that are positive while stored data is damaged.
 constexpr const char* kCorruptionMetrics[] = {"log_damaged_archive_chunks", "log_missing_positions",
-                                              "incomplete_segments"};
+                                              "log_unreadable_entry_index", "incomplete_segments"};
 
 std::string find_search_role(const pb::Manifest& manifest, const std::string& node_name) {
   for (const Tier tier : kTiers) {

@@ -197,6 +197,7 @@ class RunningLogNode final : public LogNode {
     metrics["log_bytes"] = status.log_bytes;
     metrics["log_disk_low"] = status.is_own_disk_low;
     metrics["log_first_entry_index"] = status.first_index;
+    metrics["log_unreadable_entry_index"] = status.unreadable_entry.index;
     metrics["log_idempotency_keys"] = summary.key_count;
     metrics["log_versions"] = summary.version_count;
     metrics["log_remembered_requests"] = summary.request_count;

@@ -50,9 +50,13 @@ Result<bool> Archiver::run_step(Clock::time_point now) {
   }
   // Entries without a record can be trimmed while the position stands still.
   set_archived_position(archived_position_);
-  ASSIGN_OR_RETURN(const bool has_work, archive_next_chunk());
-  if (!has_work) RETURN_IF_ERROR(scrub_status);
-  return has_work;
+  const Result<bool> has_archiving_work = archive_next_chunk();
+  if (has_archiving_work.value_or(false)) return true;
+  ASSIGN_OR_RETURN(const bool has_work, pass_unreadable_entry());
+  if (has_work) return true;
+  RETURN_IF_ERROR(has_archiving_work.status());
+  RETURN_IF_ERROR(scrub_status);
+  return false;
 }
 
 // Returns the last position that cannot be read from a log that begins at `first_index`.
@@ -70,21 +74,10 @@ Result<LogPosition> Archiver::find_local_trimmed_position() {
   const auto records = reader_.read_partial_block();
   if (!absl::IsDataLoss(records.status())) RETURN_IF_ERROR(records.status());
   // Unreadable entries may become readable again, and be the only copy.
-  may_trim_ = records.ok() || (settings_.log_trim && is_first_block_archived());
+  may_trim_ = records.ok() || (settings_.log_trim && reader_.is_partial_block_archived());
   if (!records.ok() || records->empty()) return find_trimmed_position(status_.first_index);
   partial_block_index_ = status_.first_index;
   return records->front().first_position() - 1;
-}
-
-bool Archiver::is_first_block_archived() const {
-  const auto block = state_machine_.get_index().find_block_by_entry(status_.first_index);
-  if (!block) return false;
-  for (LogPosition position = block->previous_position(); position < block->last_position();) {
-    const auto records = reader_.read_archived_records(position);
-    if (!records.ok()) return false;
-    position = records->back().last_position();
-  }
-  return true;
 }
 
 // The current store may return, without what was written to or verified in an outdated copy.
@@ -92,7 +85,7 @@ Status Archiver::check_store() {
   Status status = check_store_is_current(archive_.get_store(), status_);
   if (absl::IsFailedPrecondition(status)) {
     replica_.trim_prefix(0);
-    archived_position_ = trimmed_position_;
+    archived_position_ = verified_position_ = trimmed_position_;
     next_scrub_at_ = {};
   }
   return status;
@@ -188,9 +181,7 @@ Result<bool> Archiver::archive_next_chunk() {
       if (next.records().empty()) return false;
       chunk.MergeFrom(next);
     }
-    RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
-    RETURN_IF_ERROR(check_store());
-    RETURN_IF_ERROR(archive_.create_chunk(chunk));
+    RETURN_IF_ERROR(create_chunk(chunk));
     return true;
   }
   if (range->last_position > applied_position_) return false;
@@ -202,6 +193,60 @@ Result<bool> Archiver::archive_next_chunk() {
   }
   set_archived_position(range->last_position);
   return true;
+}
+
+Status Archiver::create_chunk(const pb::RecordList& chunk) {
+  RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
+  RETURN_IF_ERROR(check_store());
+  return archive_.create_chunk(chunk);
+}
+
+// An entry that no replica can read would keep every new replica from joining. The log may begin
+// after it once all records up to the end of its block are read back from the archive. If its own
+// record is missing there, an operator must accept that. The followers then do as the leader did.
+Result<bool> Archiver::pass_unreadable_entry() {
+  const replica::UnreadableEntry& entry = status_.unreadable_entry;
+  if (!status_.is_leader || (!entry.is_lost_on_every_voter && !entry.is_loss_accepted)) {
+    verified_position_ = 0;
+    return false;
+  }
+  const auto block = state_machine_.get_index().find_block_by_entry(entry.index);
+  const LogPosition position = std::max(verified_position_, trimmed_position_);
+  // Without may_trim_, trimmed_position_ includes local records.
+  bool is_archived = may_trim_ || reader_.is_partial_block_archived();
+  if (position < find_trimmed_position(entry.index + 1)) {
+    const auto archived = reader_.read_archived_records(position);
+    if (archived.ok()) {
+      for (const ChunkRange range : archive_.list_chunks_at(position + 1))
+        RETURN_IF_ERROR(archive_.sync_chunk(range));
+      verified_position_ = archived->back().last_position();
+      return true;
+    }
+    if (!absl::IsNotFound(archived.status()) && !absl::IsDataLoss(archived.status()))
+      return archived.status();
+    ASSIGN_OR_RETURN(const auto records, reader_.read_records_before_damage(position));
+    if (!records.empty()) {
+      pb::RecordList chunk;
+      chunk.mutable_records()->Add(records.begin(), records.end());
+      RETURN_IF_ERROR(create_chunk(chunk));
+      return true;
+    }
+    // That read has reported an earlier corrupt entry, which a peer may still supply.
+    if (!block || position < block->previous_position()) return false;
+    is_archived = false;
+  }
+  if (!is_archived && !entry.is_loss_accepted) {
+    return make_error(
+        StatusCode::kDataLoss,
+        "no replica can read log entry index={}, and the archive lacks records of its "
+        "block; restore a copy, or give it up with `kestrel recover-log`",
+        entry.index);
+  }
+  RETURN_IF_ERROR(check_store());
+  spdlog::warn("abandoning the log's entries up to an unreadable one: index={} is_archived={}",
+               entry.index, is_archived);
+  replica_.abandon_prefix(entry.index);
+  return false;
 }
 
 Result<pb::RecordList> Archiver::build_chunk(LogPosition after_position,

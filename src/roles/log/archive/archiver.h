@@ -10,7 +10,7 @@
 namespace kestrel::log {
 
 // Keeps the archive complete, away from the acknowledgement path, and is the only caller of
-// Replica::trim_prefix (see the retention invariant in replica/storage.h).
+// Replica::trim_prefix and abandon_prefix (see the retention invariant in replica/storage.h).
 //
 // The leader writes and scrubs chunks. With log.trim, each replica trims only what it has itself
 // read back from the store and compared with its own records. Records that a replica lacks are not
@@ -43,7 +43,6 @@ class Archiver {
 
   LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
   Result<LogPosition> find_local_trimmed_position();
-  bool is_first_block_archived() const;
   Status check_store();
   Status check_listing();
   void set_archived_position(LogPosition position);
@@ -51,6 +50,10 @@ class Archiver {
   bool is_trimming_blocked() const;
   std::optional<archive::ChunkRange> find_next_undamaged_chunk() const;
   Result<bool> archive_next_chunk();
+  Status create_chunk(const pb::RecordList& chunk);
+  // Takes one step toward abandoning status_.unreadable_entry. Returns true if more work is
+  // waiting.
+  Result<bool> pass_unreadable_entry();
   Result<pb::RecordList> build_chunk(LogPosition after_position, LogPosition through_position,
                                      std::size_t max_bytes) const;
   // Compares a stored chunk with the local records, and replaces it if it is damaged or differs.
@@ -77,6 +80,9 @@ class Archiver {
   std::optional<replica::EntryIndex> partial_block_index_;
   // False while trimmed_position_ includes unreadable entries whose records the archive may lack.
   bool may_trim_ = true;
+
+  // For pass_unreadable_entry: the records from trimmed_position_ to here were read back.
+  LogPosition verified_position_ = 0;
 
   // The value of trimmed_position_ at the last check_listing.
   LogPosition checked_position_ = 0;

@@ -106,6 +106,10 @@ class ScriptedReplica final : public replica::Replica {
   const LogStateMachine& get_state_machine() const { return state_machine_; }
 
   void trim_prefix(EntryIndex index) override { trim_index = index; }
+  void abandon_prefix(EntryIndex index) override {
+    status.first_index = status.max_first_index = index + 1;
+    status.unreadable_entry = {};
+  }
   Result<std::vector<replica::CommittedEntry>> read_entries(EntryIndex index,
                                                             std::size_t) override {
     if (index < status.first_index) return absl::OutOfRangeError("the entry is trimmed");
@@ -297,7 +301,7 @@ TEST_F(ArchiverStepTest, TrimmingPassesAnArchivedPartialBlockThatStaysUnreadable
 }
 
 // No local entry holds position 9, so trimming would lose nothing.
-TEST_F(ArchiverStepTest, KnownIssueLostChunkBeforeACorruptFirstEntryStopsTrimming) {
+TEST_F(ArchiverStepTest, TrimmingPassesACorruptFirstEntryAfterALostChunk) {
   log.upload_images(200, 18);
   ASSERT_OK(log.run_archiver());
   log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
@@ -307,8 +311,74 @@ TEST_F(ArchiverStepTest, KnownIssueLostChunkBeforeACorruptFirstEntryStopsTrimmin
   ASSERT_OK(log.archive.delete_chunk(range));
   log.restart_archiver();
   ASSERT_OK(log.run_archiver());
-  const bool is_trimming = log.trim_index >= 4 * kBlockEntryCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_trimming), "is_trimming");
+  EXPECT_GE(log.trim_index, 4 * kBlockEntryCount);
+}
+
+// The entry may become readable again, and is the only copy of position 12.
+TEST_F(ArchiverStepTest, TrimmingWaitsForTheRecordOfACorruptFirstEntry) {
+  log.upload_images(200, 18);
+  const RecordReader reader(log.get_state_machine().get_index(), log, log.archive);
+  for (const LogPosition position : {0, 14, 20, 32, 44}) {
+    pb::RecordList chunk;
+    const auto records = reader.read_local_records(position).value();
+    chunk.mutable_records()->Add(records.begin(), records.end());
+    ASSERT_OK(log.archive.write_chunk(chunk));
+  }
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.unreadable_index = log.status.first_index;
+  log.restart_archiver();
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.trim_index, 0);
+}
+
+// Entry 10 holds the positions 24 to 26, in the middle of the third block.
+class UnreadableEntryTest : public ArchiverStepTest {
+ protected:
+  static constexpr EntryIndex kIndex = 10;
+
+  void SetUp() override {
+    log.restart_archiver(/*should_trim=*/false);
+    log.upload_images(200, 18);
+  }
+
+  void corrupt_entry() {
+    log.unreadable_index = kIndex;
+    log.status.unreadable_entry = {.index = kIndex, .is_lost_on_every_voter = true};
+  }
+};
+
+TEST_F(UnreadableEntryTest, ArchivedEntryIsAbandonedOnceEveryVoterLacksIt) {
+  ASSERT_OK(log.run_archiver());
+  corrupt_entry();
+  for (const bool is_lost_on_every_voter : {false, true}) {
+    log.status.unreadable_entry.is_lost_on_every_voter = is_lost_on_every_voter;
+    log.run_archiver().IgnoreError();
+    EXPECT_EQ(log.status.first_index, is_lost_on_every_voter ? kIndex + 1 : 1);
+  }
+  EXPECT_EQ(log.read_image_id(24).value_or(0), 200);
+}
+
+TEST_F(UnreadableEntryTest, EarlierChunksAreRepairedBeforeItIsAbandoned) {
+  ASSERT_OK(log.run_archiver());
+  corrupt_chunk(log.archive.list_chunks_at(12).at(0));
+  ASSERT_OK(log.archive.delete_chunk(log.archive.list_chunks_at(3).at(0)));
+  corrupt_entry();
+  for (int count = 0; count < 3; ++count) log.run_archiver().IgnoreError();
+  ASSERT_EQ(log.status.first_index, kIndex + 1);
+  for (LogPosition position = 3; position <= 30; position += 3)
+    EXPECT_EQ(log.read_image_id(position).value_or(0), 200) << "position=" << position;
+}
+
+TEST_F(UnreadableEntryTest, UnarchivedEntryNeedsAnOperatorAndLosesOnlyItsOwnRecord) {
+  corrupt_entry();
+  EXPECT_THAT(get_message(log.run_archiver()), testing::HasSubstr("kestrel recover-log"));
+  EXPECT_EQ(log.status.first_index, 1);
+  log.status.unreadable_entry.is_loss_accepted = true;
+  log.run_archiver().IgnoreError();
+  ASSERT_EQ(log.status.first_index, kIndex + 1);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_missing_position_count(), 3);
+  EXPECT_THAT(log.archive.list_gaps(40), testing::ElementsAre(ChunkRange{26, 23}));
 }
 
 // The second block begins with a restored record whose time is later than its entry's. The

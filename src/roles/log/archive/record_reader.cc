@@ -1,12 +1,20 @@
 #include "roles/log/archive/record_reader.h"
 
+#include <numeric>
+
 #include "roles/log/archive/tail_cache.h"
 
 namespace kestrel::log {
+namespace {
 
-Result<std::vector<replica::CommittedEntry>> RecordReader::read_entries(
-    const pb::IndexBlock& block, replica::EntryIndex index) const {
-  std::vector<replica::CommittedEntry> entries;
+void erase_records_through(LogPosition position, std::vector<pb::Record>& records) {
+  std::erase_if(records, [&](const auto& record) { return record.last_position() <= position; });
+}
+
+}  // namespace
+
+Status RecordReader::append_entries(const pb::IndexBlock& block, replica::EntryIndex index,
+                                    std::vector<replica::CommittedEntry>& entries) const {
   while (index <= block.last_entry_index()) {
     ASSIGN_OR_RETURN(auto batch, replica_.read_entries(index, block.command_bytes()));
     if (batch.empty())
@@ -15,6 +23,13 @@ Result<std::vector<replica::CommittedEntry>> RecordReader::read_entries(
     index += batch.size();
     std::move(batch.begin(), batch.end(), std::back_inserter(entries));
   }
+  return {};
+}
+
+Result<std::vector<replica::CommittedEntry>> RecordReader::read_entries(
+    const pb::IndexBlock& block, replica::EntryIndex index) const {
+  std::vector<replica::CommittedEntry> entries;
+  RETURN_IF_ERROR(append_entries(block, index, entries));
   return entries;
 }
 
@@ -29,6 +44,54 @@ Result<std::vector<pb::Record>> RecordReader::read_partial_block() const {
     return records;
   ASSIGN_OR_RETURN(const TimeMs min_time_ms, find_archived_min_time_ms(records));
   return derive_last_records(*block, entries, image_count, min_time_ms);
+}
+
+bool RecordReader::is_partial_block_archived() const {
+  const replica::EntryIndex first_index = replica_.get_status().first_index;
+  const auto block_and_count = index_.find_block_and_image_count(first_index);
+  const RecordIndex::Block& block = block_and_count.first;
+  if (!block) return false;
+  // The entries after the last unreadable one show their positions.
+  replica::EntryIndex suffix_index = block->last_entry_index() + 1;
+  LogPosition position = block->last_position();
+  for (replica::EntryIndex low_index = first_index; low_index < suffix_index;) {
+    const replica::EntryIndex index = std::midpoint(low_index, suffix_index);
+    const auto entries = read_entries(*block, index);
+    const auto records = entries.ok()
+                             ? derive_last_records(*block, *entries, block_and_count.second,
+                                                   block->restored_time_ms())
+                             : entries.status();
+    if (records.ok()) {
+      suffix_index = index;
+      position = records->front().first_position() - 1;
+    } else {
+      low_index = index + 1;
+    }
+  }
+  for (LogPosition last_position = position; last_position < block->last_position();) {
+    const auto records = read_archived_records(last_position);
+    if (!records.ok()) return false;
+    last_position = records->back().last_position();
+  }
+  // Each of the other entries may hold one of the preceding records, and become readable again.
+  for (; suffix_index > first_index && position > block->previous_position(); --suffix_index) {
+    const auto records = read_archived_records(position - 1);
+    if (!records.ok()) return false;
+    position = records->front().first_position() - 1;
+  }
+  return true;
+}
+
+Result<std::vector<pb::Record>> RecordReader::read_records_before_damage(
+    LogPosition after_position) const {
+  auto local_records = read_local_records(after_position);
+  if (!absl::IsDataLoss(local_records.status())) return local_records;
+  const RecordIndex::Block block = index_.find_block_by_position(after_position + 1);
+  std::vector<replica::CommittedEntry> entries;
+  append_entries(*block, block->first_entry_index(), entries).IgnoreError();
+  std::vector<pb::Record> records = derive_first_records(*block, entries);
+  erase_records_through(after_position, records);
+  return records;
 }
 
 Result<TimeMs> RecordReader::find_archived_min_time_ms(std::span<const pb::Record> records) const {
@@ -65,16 +128,16 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
   if (entries.ok()) {
     ASSIGN_OR_RETURN(records, derive_records(*block, *entries));
   } else {
-    if (!absl::IsOutOfRange(entries.status()) ||
-        block->last_entry_index() < replica_.get_status().first_index)
+    // The files may still hold an abandoned entry, which is corrupt.
+    const replica::EntryIndex first_index = replica_.get_status().first_index;
+    if (block->first_entry_index() >= first_index || block->last_entry_index() < first_index)
       return entries.status();
     ASSIGN_OR_RETURN(records, read_partial_block());
     if (records.empty() || records.front().first_position() > after_position + 1 ||
         records.back().last_position() <= after_position)
       return entries.status();
   }
-  std::erase_if(records,
-                [&](const auto& record) { return record.last_position() <= after_position; });
+  erase_records_through(after_position, records);
   return records;
 }
 

@@ -23,6 +23,11 @@ class RecordReader {
   // 0.4.0 began the block.
   Result<std::vector<pb::Record>> read_partial_block() const;
 
+  // Whether the archive holds the records of the local entries in that block, even unreadable ones.
+  bool is_partial_block_archived() const;
+  // Like read_local_records, but a corrupt entry only ends the result, which may then be empty.
+  Result<std::vector<pb::Record>> read_records_before_damage(LogPosition after_position) const;
+
   // Returns the last position of the last record before `time_ms`, at most `applied_position`.
   Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
 
@@ -34,7 +39,9 @@ class RecordReader {
   // Returns the time to which a restore has advanced the first of `records`, which have their
   // entries' times, or 0 if no archived record shows it.
   Result<TimeMs> find_archived_min_time_ms(std::span<const pb::Record> records) const;
-  // Returns the entries of `block` from `index` on.
+  // Adds the entries of `block` from `index` on to `entries`, up to the first error.
+  Status append_entries(const pb::IndexBlock& block, replica::EntryIndex index,
+                        std::vector<replica::CommittedEntry>& entries) const;
   Result<std::vector<replica::CommittedEntry>> read_entries(const pb::IndexBlock& block,
                                                             replica::EntryIndex index) const;
 

@@ -74,6 +74,15 @@ struct ReplicaOptions {
   std::uint64_t low_disk_bytes = 256 << 20;
 };
 
+// A corrupt entry that no peer has supplied.
+struct UnreadableEntry {
+  EntryIndex index = 0;  // 0 if there is none.
+  // Every other voter has answered that it lacks the entry too.
+  bool is_lost_on_every_voter = false;
+  // An operator permits its loss, and its segment file will be kept.
+  bool is_loss_accepted = false;
+};
+
 struct ReplicaStatus {
   bool is_recovering = true;
   // True once this replica leads and has applied an entry of its own term.
@@ -98,6 +107,7 @@ struct ReplicaStatus {
   EntryIndex first_index = 1;
   // The highest first index that this replica has, or that a peer has reported.
   EntryIndex max_first_index = 1;
+  UnreadableEntry unreadable_entry;
   EntryIndex applied_index = 0;
   EntryIndex commit_index = 0;
   EntryIndex snapshot_index = 0;
@@ -165,7 +175,8 @@ class Replica {
   virtual void remove_member(std::string name, StatusCallback done) = 0;
   // Operator override, once a majority of the voters have it: ends recovery with the most
   // up-to-date log among the members that answer, without waiting for the others. Loses
-  // acknowledged writes if only those others hold them. Also accepts an outdated store.
+  // acknowledged writes if only those others hold them. Also accepts an outdated store and, for a
+  // minute, the loss of each UnreadableEntry.
   virtual void force_recovery() = 0;
   // Reports the stored marker of the log `log_id`; see raft::Options::uses_commit_marker. A leader
   // whose log lacks the marker's entry stops with an error.
@@ -181,6 +192,9 @@ class Replica {
   // longer fetch those entries when they lose them. Without this call every replica holds the
   // whole log.
   virtual void trim_prefix(EntryIndex index) = 0;
+  // Makes the log begin after the unreadable entry `index`, but deletes no file. The entries up to
+  // it must be durable elsewhere, or their loss accepted. Repeat it until first_index has advanced.
+  virtual void abandon_prefix(EntryIndex index) = 0;
 
   // Returns consecutive applied entries from `first_index`: about `max_bytes`, at least one, and
   // none if `first_index` is not applied yet. An entry is readable from the start of its

@@ -12,6 +12,8 @@ constexpr TimeMs kScrubStepIntervalMs = 100;
 constexpr TimeMs kScrubPassIntervalMs = 600'000;
 constexpr TimeMs kScrubRetryDelayMs = 500;
 constexpr raft::Index kRepairEntryCount = 256;
+// One damaged range can hold many entries, which are found one after another.
+constexpr TimeMs kLossAcceptanceMs = 60'000;
 
 }  // namespace
 
@@ -23,6 +25,17 @@ void Scrubber::run_jobs() {
     scrub_index_ > log_.get_durable_index() ? scrub_snapshot() : scrub_entries();
   }
   if (context_.jobs.is_due(repair_job_)) repair_damaged_entries();
+}
+
+void Scrubber::accept_losses() {
+  context_.jobs.delay_job(loss_acceptance_expiry_, kLossAcceptanceMs);
+}
+
+UnreadableEntry Scrubber::get_unreadable_entry() const {
+  // A truncation removes an entry that was never committed.
+  const bool is_stored = unreadable_entry_.index >= log_.get_first_index() &&
+                         unreadable_entry_.index <= log_.get_durable_index();
+  return is_stored ? unreadable_entry_ : UnreadableEntry();
 }
 
 // Appends to a deleted file still succeed, so the replica would keep counting toward quorums.
@@ -75,17 +88,48 @@ void Scrubber::repair_damaged_entries() {
   const raft::EntryId first_entry = log_.get_id(damaged_index_);
   const raft::EntryId last_entry = log_.get_id(
       std::min(damaged_index_ + kRepairEntryCount + extra_entry_count_, log_.get_durable_index()));
+  // The entries, and whether every voter has answered.
+  using Fetch = std::pair<Result<raft::Entries>, bool>;
   context_.jobs.run_job(
       repair_job_, Thread::kTransfer,
-      [this, first_entry, last_entry, addresses = context_.peers.list_addresses()] {
+      [this, first_entry, last_entry, addresses = context_.peers.list_addresses(),
+       voter_addresses = list_voter_addresses()]() -> Fetch {
         auto entries = context_.fetcher.fetch_entries(addresses, first_entry.index, last_entry);
+        std::set<std::string> awaited_addresses = voter_addresses;
         // Each peer may have a corrupt entry of its own in the longer range.
-        return entries.ok()
-                   ? entries
-                   : context_.fetcher.fetch_entries(addresses, first_entry.index, first_entry);
+        for (const std::string& address : addresses) {
+          if (entries.ok()) break;
+          entries = context_.fetcher.fetch_entries({address}, first_entry.index, first_entry);
+          if (is_answer_of_peer(entries.status())) awaited_addresses.erase(address);
+        }
+        return {std::move(entries), awaited_addresses.empty()};
       },
-      [this](const Result<raft::Entries>& entries) {
-        entries.ok() ? overwrite_entries(*entries) : finish_repair(entries.status());
+      [this, index = first_entry.index](const Fetch& fetch) {
+        const auto& [entries, has_every_answer] = fetch;
+        unreadable_entry_ = {};
+        entries.ok() ? overwrite_entries(*entries)
+                     : report_unreadable_entry({index, has_every_answer}, entries.status());
+      });
+}
+
+std::set<std::string> Scrubber::list_voter_addresses() const {
+  std::set<std::string> addresses;
+  for (const raft::wire::Member& member : log_.get_configuration().members()) {
+    if (member.is_voter() && member.name() != context_.options.name)
+      addresses.insert(context_.peers.get_address(member.name()));
+  }
+  return addresses;
+}
+
+void Scrubber::report_unreadable_entry(UnreadableEntry entry, const Status& fetch_status) {
+  unreadable_entry_ = entry;
+  if (context_.jobs.is_due(loss_acceptance_expiry_)) return finish_repair(fetch_status);
+  context_.jobs.run_job(
+      repair_job_, Thread::kWrite,
+      [this, entry] { return context_.storage.get_segments().preserve_segment(entry.index); },
+      [this, fetch_status](const Status& status) {
+        unreadable_entry_.is_loss_accepted = status.ok();
+        finish_repair(status.ok() ? fetch_status : status);
       });
 }
 
@@ -99,10 +143,10 @@ void Scrubber::overwrite_entries(const raft::Entries& entries) {
       [this, entries] { return context_.storage.get_segments().overwrite_entries(entries); },
       [this, entries](const Status& status) {
         // Without a valid predecessor, the entries must reach the end of the damage or the segment.
-        const bool may_be_too_few =
+        const bool needs_more_entries =
             absl::IsDataLoss(status) && context_.storage.get_segments().find_segment(
                                             entries.back()->index()) <= entries.front()->index();
-        extra_entry_count_ = may_be_too_few ? 2 * entries.size() : 0;
+        extra_entry_count_ = needs_more_entries ? 2 * entries.size() : 0;
         finish_repair(status);
       });
 }

@@ -42,6 +42,10 @@ bool has_only_zeros(std::string_view bytes) {
   return bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
+Path get_preserved_path(const IndexedFiles& files, Index segment) {
+  return files.get_path(segment).replace_extension(".damaged");
+}
+
 // A failed sync may have dropped dirty pages, so it must not look like a retryable full disk.
 Status forbid_retry(const Status& status) {
   return status.ok() ? status : Status(StatusCode::kDataLoss, status.message());
@@ -384,6 +388,13 @@ Status SegmentStore::trim_prefix(Index last_index) {
   return {};
 }
 
+// The empty file records the decision.
+Status SegmentStore::preserve_segment(Index index) {
+  const Path path = get_preserved_path(files_, find_segment(index));
+  RETURN_IF_ERROR(files_.file_system.open_file(path, O_WRONLY | O_CREAT).status());
+  return files_.sync_directory();
+}
+
 Status SegmentStore::prepend_segments(SegmentStore& source) {
   KESTREL_CHECK(source.end_.index == get_first_index(), "source_end={} first_index={}",
                 source.end_.index, get_first_index());
@@ -620,7 +631,11 @@ Status SegmentStore::remove_segment(Index segment) {
     const std::lock_guard lock(mutex_);
     segments_.erase(segment);
   }
-  return forbid_retry(files_.remove_file(segment));
+  const Path preserved_path = get_preserved_path(files_, segment);
+  const bool is_preserved = files_.file_system.get_file_size(preserved_path).value_or(1) == 0;
+  return forbid_retry(
+      is_preserved ? files_.file_system.rename_durably(files_.get_path(segment), preserved_path)
+                   : files_.remove_file(segment));
 }
 
 Status SegmentStore::set_end(const Location& end) {

@@ -72,6 +72,9 @@ class SegmentStore {
   Status reset_entries(raft::Index next_index);
   // Removes the closed segments that end at or before `last_index`.
   Status trim_prefix(raft::Index last_index);
+  // From now on, a removal of the segment that holds `index` renames it to INDEX.damaged instead.
+  // Durable on return.
+  Status preserve_segment(raft::Index index);
   // Moves the entries of `source`, which must end just before this store's first one. After a
   // crash the log begins at some entry in between. A failure must not be retried.
   Status prepend_segments(SegmentStore& source);

@@ -32,6 +32,11 @@ void Snapshotter::abandon_archived_entries(raft::Index damaged_index) {
   advance_first_index(std::min(context_.peers.get_max_first_index(), snapshot_index_ + 1));
 }
 
+void Snapshotter::abandon_prefix(raft::Index last_index) {
+  if (snapshot_index_ < last_index) return require_snapshot();
+  abandoned_index_ = last_index;
+}
+
 void Snapshotter::fetch_snapshot(const std::string& peer) {
   if (!context_.jobs.is_due(fetch_job_) || is_installing_) return;
   context_.jobs.run_job(
@@ -131,19 +136,28 @@ void Snapshotter::advance_first_index(raft::Index first_index) {
 }
 
 void Snapshotter::trim_log(raft::Index last_index) {
+  if (abandoned_index_ >= consensus_.get_log().get_first_index()) {
+    return shorten_log([this, first_index = abandoned_index_ + 1]() -> Result<raft::Index> {
+      RETURN_IF_ERROR(context_.storage.raise_first_required_index(first_index));
+      return first_index;
+    });
+  }
   if (last_index < consensus_.get_log().get_first_index()) return;
-  context_.jobs.run_job(
-      trim_job_, Thread::kWrite,
-      [this, last_index]() -> Result<raft::Index> {
-        RETURN_IF_ERROR(context_.storage.trim_prefix(last_index));
-        return context_.storage.get_segments().get_first_index();
-      },
-      [this](const Result<raft::Index>& first_index) {
-        context_.jobs.delay_job(trim_job_, kTrimIntervalMs);
-        if (absl::IsResourceExhausted(first_index.status())) return;
-        if (!first_index.ok()) return context_.jobs.stop_with_error(first_index.status());
-        advance_first_index(*first_index);
-      });
+  shorten_log([this, last_index]() -> Result<raft::Index> {
+    RETURN_IF_ERROR(context_.storage.trim_prefix(last_index));
+    return context_.storage.get_segments().get_first_index();
+  });
+}
+
+void Snapshotter::shorten_log(std::function<Result<raft::Index>()> change_files) {
+  context_.jobs.run_job(trim_job_, Thread::kWrite, std::move(change_files),
+                        [this](const Result<raft::Index>& first_index) {
+                          context_.jobs.delay_job(trim_job_, kTrimIntervalMs);
+                          if (absl::IsResourceExhausted(first_index.status())) return;
+                          if (!first_index.ok())
+                            return context_.jobs.stop_with_error(first_index.status());
+                          advance_first_index(*first_index);
+                        });
 }
 
 }  // namespace kestrel::replica

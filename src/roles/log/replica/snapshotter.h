@@ -19,6 +19,8 @@ class Snapshotter {
   // Stops serving the entries that a peer has trimmed, because `damaged_index` is among them and
   // cannot be repaired. Readers then use the archive, and followers the snapshot.
   void abandon_archived_entries(raft::Index damaged_index);
+  // See Replica::abandon_prefix.
+  void abandon_prefix(raft::Index last_index);
   // Downloads the snapshot of `peer` with the entries that are not archived, and offers it to
   // consensus. Does nothing while an earlier call is in progress.
   void fetch_snapshot(const std::string& peer);
@@ -41,6 +43,8 @@ class Snapshotter {
   void report_fetch_failure(const std::string& peer, const Status& status);
   void advance_first_index(raft::Index first_index);
   void trim_log(raft::Index last_index);
+  // `change_files` runs on the write thread, and returns the new first index.
+  void shorten_log(std::function<Result<raft::Index>()> change_files);
 
   Context& context_;
   raft::Consensus& consensus_;
@@ -49,6 +53,7 @@ class Snapshotter {
   raft::Index snapshot_index_;
   std::uint64_t snapshot_bytes_;
   std::uint64_t applied_bytes_at_snapshot_ = 0;
+  raft::Index abandoned_index_ = 0;
   bool is_snapshot_required_ = false;
   bool is_installing_ = false;
   // A captured state whose last entry is not yet on the local disk.

@@ -364,6 +364,7 @@ pb::ReplicaDescription LeaderService::describe_replica() const {
   description.set_term(status.term);
   description.set_recovery_problem(std::string(status.recovery_problem));
   description.set_is_store_outdated(status.is_store_outdated);
+  description.set_unreadable_entry_index(status.unreadable_entry.index);
   description.set_applied_position(state_machine_.get_summary().state.position);
   for (const replica::Member& member : status.members) {
     pb::LogMember& described = *description.add_members();

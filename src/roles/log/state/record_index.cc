@@ -143,9 +143,14 @@ std::vector<pb::Record> convert_entries(const pb::IndexBlock& block,
 
 }  // namespace
 
+std::vector<pb::Record> derive_first_records(const pb::IndexBlock& block,
+                                             std::span<const replica::CommittedEntry> entries) {
+  return convert_entries(block, entries, get_first_cursor(block));
+}
+
 Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
                                                std::span<const replica::CommittedEntry> entries) {
-  std::vector<pb::Record> records = convert_entries(block, entries, get_first_cursor(block));
+  std::vector<pb::Record> records = derive_first_records(block, entries);
   const LogPosition position =
       records.empty() ? block.previous_position() : records.back().last_position();
   if (position == block.last_position()) return records;
@@ -161,7 +166,7 @@ Result<std::vector<pb::Record>> derive_last_records(
   // The sizes of the records do not depend on the cursor, so it is counted back from the end.
   RecordCursor cursor{block.last_position(), std::max(block.previous_time_ms(), min_time_ms),
                       last_image_count};
-  for (const pb::Record& record : convert_entries(block, entries, get_first_cursor(block))) {
+  for (const pb::Record& record : derive_first_records(block, entries)) {
     cursor.position -= record.last_position() + 1 - record.first_position();
     cursor.uploaded_image_count -= record.write().upload_images().image_ids_size();
   }

@@ -33,6 +33,10 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
 Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
                                                std::span<const replica::CommittedEntry> entries);
 
+// Likewise, if `entries` are only the first ones.
+std::vector<pb::Record> derive_first_records(const pb::IndexBlock& block,
+                                             std::span<const replica::CommittedEntry> entries);
+
 // Likewise, if `entries` are only the last ones. `last_image_count` is the uploaded_image_count of
 // the block's last record. No record that is not restored gets a time below `min_time_ms`.
 Result<std::vector<pb::Record>> derive_last_records(
