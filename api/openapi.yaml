@@ -650,7 +650,7 @@ components:
       properties:
         code:
           enum: [role_unavailable, partition_unavailable, store_error, corruption,
-            descriptor_limit, build_failing, node_not_ready, replicas_missing]
+            clock_step, descriptor_limit, build_failing, node_not_ready, replicas_missing]
         message: {type: string}
     TierStatus:
       type: object

@@ -1,6 +1,6 @@
 # Log time stays ahead after a majority's clocks step forward and back
 
-Known from the manual. **Verdict: open.**
+Known from the manual. **Verdict: open in 0.4.0, [fixed since](withheld-clock-step.md).**
 
 **How it shows.** Images become cold early. Until the clocks reach the wrong time, uploads get it as `uploaded_at`, and
 nothing ages.

@@ -1,11 +1,14 @@
 """Every clock moves at once, as after long downtime or with a wrong time server."""
 
+from datetime import UTC, datetime, timedelta
+
 from tests.faults.injectors import FAKETIME_LIBRARY
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
 from tests.harness.processes import run_command
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_restored_cluster
+from tests.integration.test_health import wait_for_problem, wait_until_healthy
 
 
 def restart_with_clock_offset(cluster, offset):
@@ -24,6 +27,10 @@ def test_cluster_works_after_every_clock_steps_forward_and_back(cluster):
     images = make_images(range(200))
     position = fill_tiers(cluster, [], images[:100])
     restart_with_clock_offset(cluster, "+400d")
+    wait_for_problem(cluster, "clock_step", "400.0 days", "kestrel accept-time")
+    assert gateway.count_images(position) == (100, 0)
+    assert "400.0 days" in cluster.run_cli("accept-time")
+    assert "no step" in cluster.run_cli("accept-time")
     wait_until(lambda: int(gateway.get_status()["watermark"]) >= position, "handoff by age")
     gateway.delete_images([0])
 
@@ -33,6 +40,34 @@ def test_cluster_works_after_every_clock_steps_forward_and_back(cluster):
     assert gateway.count_images(position) == (50, 148)
     assert_absent(gateway, images[:2], position)
     assert_found(gateway, images[2:], position)
+
+
+def get_upload_time(gateway, image_id):
+    gateway.upload_images(make_images([image_id]))
+    uploaded_at = gateway.call_endpoint("GET", f"/v1/images/{image_id}")["uploaded_at"]
+    return datetime.fromisoformat(uploaded_at)
+
+
+def test_upload_time_follows_corrected_clocks(cluster):
+    gateway = cluster.gateway
+    restart_with_clock_offset(cluster, "+400d")
+    gateway.change_visibility([1], mode="public")
+    assert get_upload_time(gateway, 6) <= datetime.now(UTC)
+    restart_with_clock_offset(cluster, "+0")
+    start_time = datetime.now(UTC) - timedelta(seconds=1)
+    assert start_time < get_upload_time(gateway, 7) <= datetime.now(UTC)
+    wait_until_healthy(cluster)
+
+
+def test_local_cluster_accepts_the_time_at_its_start(cluster, monkeypatch):
+    cluster.gateway.change_visibility([1], mode="public")
+    cluster.stop_cluster()
+    monkeypatch.setenv("LD_PRELOAD", FAKETIME_LIBRARY)
+    monkeypatch.setenv("FAKETIME", "+3d")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    cluster.start_cluster()
+    wait_until_healthy(cluster)
+    assert get_upload_time(cluster.gateway, 7) > datetime.now(UTC) + timedelta(days=2)
 
 
 def test_backup_with_records_from_the_future_serves_reads_and_writes(cluster, tmp_path):

@@ -66,7 +66,7 @@ def test_unknown_field_that_only_another_process_may_ignore_is_refused(cluster, 
         cluster.run_cli(*arguments)
 
 
-@pytest.mark.parametrize("clock_offsets", [(), ("+1d", "+0")])
+@pytest.mark.parametrize("clock_offsets", [(), ("+23h", "+0")])
 def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path, clock_offsets):
     gateway = cluster.gateway
     for offset in clock_offsets:  # Afterwards, log time stands still.

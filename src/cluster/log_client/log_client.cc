@@ -223,6 +223,11 @@ Status LogClient::remove_member(const std::string& name, Deadline deadline) {
   return replicas_->call_leader_and_wait(log_methods::kRemoveMember, member, deadline).status();
 }
 
+Status LogClient::accept_time(Deadline deadline) {
+  return replicas_->call_leader_and_wait(log_methods::kAcceptTime, pb::EmptyMessage(), deadline)
+      .status();
+}
+
 Result<pb::ReplicaDescription> LogClient::describe_replica(const std::string& address,
                                                            Deadline deadline) {
   return replicas_->call_replica(address, log_methods::kDescribe, {}, deadline);

@@ -117,6 +117,8 @@ class LogClient {
   // new replica that neither answers nor is added again for 10 s. Both are idempotent.
   Status add_member(const std::string& name, const std::string& address, Deadline deadline);
   Status remove_member(const std::string& name, Deadline deadline);
+  // Lets log time take the step of ClusterStatus.withheld_time_ms.
+  Status accept_time(Deadline deadline);
   // The next two make one attempt on the replica at `address`, and need no leader.
   Result<pb::ReplicaDescription> describe_replica(const std::string& address, Deadline deadline);
   // See replica::Replica::force_recovery. May lose acknowledged writes.

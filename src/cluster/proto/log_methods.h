@@ -18,6 +18,7 @@ inline constexpr Method<pb::NodeStatus, pb::EmptyMessage> kHeartbeat{"log.Heartb
 inline constexpr Method<pb::EmptyMessage, pb::ClusterStatus> kGetStatus{"log.GetStatus"};
 inline constexpr Method<pb::LogMember, pb::EmptyMessage> kAddMember{"log.AddMember"};
 inline constexpr Method<pb::LogMember, pb::EmptyMessage> kRemoveMember{"log.RemoveMember"};
+inline constexpr Method<pb::EmptyMessage, pb::EmptyMessage> kAcceptTime{"log.AcceptTime"};
 
 // Served by every replica that has finished recovery.
 inline constexpr Method<pb::ReadRecordsRequest, pb::ReadRecordsResponse> kReadRecords{

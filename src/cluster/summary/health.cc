@@ -177,6 +177,13 @@ ClusterHealth assess_health(const pb::ClusterStatus& cluster, const pb::Manifest
   }
   add_node_problems(health.nodes, health.problems);
   add_vote_problems(cluster, health);
+  if (cluster.withheld_time_ms() > 0) {
+    health.problems.push_back(
+        {kClockStep, fmt::format("the log nodes' clocks are {:.1f} days ahead of log time, which "
+                                 "uploads get; correct them, or run `kestrel accept-time` if they "
+                                 "are right",
+                                 cluster.withheld_time_ms() / 86'400'000.0)});
+  }
   add_tier_problems(cluster, manifest, config.settings.partition_replicas, health.problems);
   for (const pb::Job& job : manifest.jobs()) {
     const std::string error = find_task_error(job);

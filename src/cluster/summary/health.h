@@ -17,13 +17,14 @@ enum class ProblemKind {
   kPartitionUnavailable,
   kStoreError,
   kCorruption,
+  kClockStep,
   kDescriptorLimit,
   kBuildFailing,
   kNodeNotReady,
   kReplicasMissing
 };
-inline constexpr std::array<std::string_view, 8> kProblemCodes = {
-    "role_unavailable", "partition_unavailable", "store_error",    "corruption",
+inline constexpr std::array<std::string_view, 9> kProblemCodes = {
+    "role_unavailable", "partition_unavailable", "store_error",    "corruption",      "clock_step",
     "descriptor_limit", "build_failing",         "node_not_ready", "replicas_missing"};
 
 struct Problem {

@@ -29,6 +29,7 @@ inline void set_action(CLI::App& command, std::function<Status()> action) {
 }
 
 // Each function adds one subcommand and is defined in NAME_command.cc.
+void add_accept_time_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_bench_worker_command(CLI::App& app);

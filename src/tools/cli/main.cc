@@ -50,6 +50,7 @@ int main(int argc, char** argv) {
   add_backup_command(app);
   add_restore_command(app);
   add_recover_log_command(app);
+  add_accept_time_command(app);
   add_import_command(app);
   add_export_command(app);
   add_status_command(app);

@@ -20,15 +20,10 @@ constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
 // One node's child process, which is killed on destruction or when the supervisor dies.
 class NodeProcess {
  public:
-  NodeProcess(const config::NodeConfig& node, const Path& config_path, File output)
-      : node_(node),
-        command_{std::filesystem::read_symlink("/proc/self/exe"),
-                 "serve",
-                 "--config",
-                 config_path,
-                 "--node",
-                 node.name},
-        output_(std::move(output)) {}
+  NodeProcess(const config::NodeConfig& node, std::vector<std::string> arguments, File output)
+      : node_(node), command_(std::move(arguments)), output_(std::move(output)) {
+    command_.insert(command_.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+  }
 
   ~NodeProcess() {
     if (!is_running_) return;
@@ -108,13 +103,24 @@ Status supervise_nodes(const config::ClusterConfig& cluster, const Path& config_
 
   const Path log_directory = cluster.directory / "logs";
   RETURN_IF_ERROR(create_directories_durably(log_directory));
-  ProcessList processes;
-  for (const config::NodeConfig& node : cluster.nodes) {
+  const auto start_process =
+      [&](const config::NodeConfig& node,
+          std::vector<std::string> arguments) -> Result<std::unique_ptr<NodeProcess>> {
     ASSIGN_OR_RETURN(File output, File::open(log_directory / (node.name + ".log"),
                                              O_WRONLY | O_CREAT | O_APPEND));
-    processes.push_back(std::make_unique<NodeProcess>(node, config_path, std::move(output)));
-    RETURN_IF_ERROR(processes.back()->start());
+    auto process = std::make_unique<NodeProcess>(node, std::move(arguments), std::move(output));
+    RETURN_IF_ERROR(process->start());
+    return process;
+  };
+  ProcessList processes;
+  for (const config::NodeConfig& node : cluster.nodes) {
+    ASSIGN_OR_RETURN(processes.emplace_back(),
+                     start_process(node, {"serve", "--config", config_path, "--node", node.name}));
   }
+  // A local cluster is often stopped for days, so its start implies that the clock is right.
+  const config::NodeConfig command{.name = "accept-time"};
+  ASSIGN_OR_RETURN(const auto command_process,
+                   start_process(command, {command.name, "--config", config_path}));
   RETURN_IF_ERROR(write_process_list(processes, cluster.directory));
 
   while (true) {

@@ -124,6 +124,7 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, confirm_read, (rpc::Callback<replica::ReadConfirmation>, bool), (override));
   MOCK_METHOD(void, add_member, (std::string, std::string, StatusCallback), (override));
   MOCK_METHOD(void, remove_member, (std::string, StatusCallback), (override));
+  MOCK_METHOD(void, accept_time, (StatusCallback), (override));
   MOCK_METHOD(void, force_recovery, (), (override));
   MOCK_METHOD(void, observe_commit_marker, (std::int64_t, raft::MarkerObservation), (override));
   MOCK_METHOD(void, report_unreachable_leader, (), (override));

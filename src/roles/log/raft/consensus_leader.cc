@@ -41,6 +41,13 @@ Result<EntryId> Consensus::propose_command(std::string command, TimeMs identifyi
   return append_as_leader(std::move(entry));
 }
 
+Result<EntryId> Consensus::accept_time() {
+  RETURN_IF_ERROR(check_leadership());
+  wire::Entry entry;
+  entry.set_time_ms(get_majority_time_ms());
+  return append_as_leader(std::move(entry));
+}
+
 Status Consensus::begin_read(std::uint64_t read_id, bool may_wait) {
   RETURN_IF_ERROR(check_leadership());
   pending_reads_.push_back({read_id, next_sequence_});

@@ -425,6 +425,37 @@ TEST_F(MembershipTest, ForcedRecoveryRepeatsNoLostTimeWhileLogTimeStandsStill) {
   }
 }
 
+TEST_F(MembershipTest, ForwardStepOfOverADayIsWithheldAcrossRestarts) {
+  start_cluster("abc");
+  const TimeMs step_ms = 400 * Options().max_time_step_ms;
+  for (const bool has_restart : {false, true}) {
+    clock_error_ms = step_ms;
+    if (has_restart) start_replicas("abc");
+    run_for(60'000);
+    ASSERT_TRUE(commits_command());
+    // The monotonic clock advances log time. The time of a restart is not counted.
+    EXPECT_NEAR(replicas['a'].entries.back()->time_ms(), time_ms, 2 * kSettleTimeMs);
+    clock_error_ms = 0;
+    ASSERT_TRUE(commits_command());
+    EXPECT_NEAR(replicas['a'].entries.back()->time_ms(), time_ms - 500, 50);
+  }
+}
+
+TEST_F(MembershipTest, LogTimeTakesAStepOfADayAtOnceAndALargerOneOnceItIsAccepted) {
+  start_cluster("abc");
+  const TimeMs day_ms = Options().max_time_step_ms;
+  Consensus& leader = get_consensus('a');
+  clock_error_ms = day_ms - 1000;
+  ASSERT_TRUE(commits_command());
+  EXPECT_NEAR(leader.get_entry_time_ms(), time_ms + clock_error_ms, 50);
+  clock_error_ms += day_ms + 1000;
+  ASSERT_TRUE(commits_command());
+  EXPECT_NEAR(leader.get_withheld_time_ms(), day_ms + 1000, 50);
+  ASSERT_OK(leader.accept_time());
+  EXPECT_EQ(leader.get_withheld_time_ms(), 0);
+  EXPECT_NEAR(leader.get_entry_time_ms(), time_ms + clock_error_ms, 50);
+}
+
 TEST_F(MembershipTest, LeaderThatCannotServeResignsOnlyForAVoterThatCan) {
   start_cluster("abc");
   for (const char name : {'b', 'c', 'a'}) {

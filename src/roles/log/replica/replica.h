@@ -122,6 +122,8 @@ struct ReplicaStatus {
   bool is_store_outdated = false;
   // See ReplicaOptions::ordered_marker_feature_level.
   bool uses_ordered_marker_keys = false;
+  // On the leader: see raft::Consensus::get_withheld_time_ms.
+  TimeMs withheld_time_ms = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
   // On the leader: its own disk is low, or that of a voter that answers. The
@@ -173,6 +175,8 @@ class Replica {
   // the last addition or removal, including their own: repeat them until they succeed.
   virtual void add_member(std::string name, std::string address, StatusCallback done) = 0;
   virtual void remove_member(std::string name, StatusCallback done) = 0;
+  // Operator override: lets log time take the step of ReplicaStatus::withheld_time_ms.
+  virtual void accept_time(StatusCallback done) = 0;
   // Operator override, once a majority of the voters have it: ends recovery with the most
   // up-to-date log among the members that answer, without waiting for the others. Loses
   // acknowledged writes if only those others hold them. Also accepts an outdated store and, for a

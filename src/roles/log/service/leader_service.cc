@@ -169,6 +169,10 @@ void LeaderService::add_membership_handlers(rpc::Server& server) {
   server.add_handler(log_methods::kRemoveMember, [this](const pb::LogMember& member, auto respond) {
     replica_.remove_member(member.name(), make_status_responder(std::move(respond)));
   });
+  server.add_handler(log_methods::kAcceptTime, [this](const auto&, auto respond) {
+    spdlog::warn("an operator accepted the time of the log's clocks");
+    replica_.accept_time(make_status_responder(std::move(respond)));
+  });
   server.add_handler(log_methods::kForceRecovery, [this](const auto&, const auto& respond) {
     spdlog::warn("an operator requested a forced recovery");
     replica_.force_recovery();
@@ -349,6 +353,7 @@ pb::ClusterStatus LeaderService::collect_cluster_status(const LogState& state) {
   pb::ClusterStatus status;
   status.set_leader_name(name_);
   status.set_commit_position(state.position);
+  status.set_withheld_time_ms(replica_.get_status().withheld_time_ms);
   *status.mutable_members() = description.members();
   nodes_.fill_status(description.term(), Clock::now(), status);
   status.set_supported_feature_level(find_supported_feature_level(status, *state.manifest));
