@@ -18,6 +18,10 @@ Keys sort by term and sequence, and the last one counts. Changing the key after 
 without knowing the server's error codes. It also keeps a write that timed out from replacing a later one. A leader lists the keys
 only when it begins one, so a steady update is still one read and one write. Readers need a listing, which the log's policy already allows.
 
+The first version changed the key only after a failed call. An independent model tester showed that the S3 client retries within
+one call: an attempt that got 504 arrived later, lowered the marker, and made the current store look outdated. A repeated attempt
+now ends its key too (`LateAttemptOfARetriedWriteDoesNotLowerIt`).
+
 Release 0.4.0 reads only the fixed key, so leaders keep writing that below feature level 4. It is never deleted.
 
 **Tests.** `NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted`, `AdvancesInABucketWithALowerVersionLimit`,

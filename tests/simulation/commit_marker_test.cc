@@ -116,6 +116,14 @@ TEST_F(CommitMarkerTest, LateWriteOfAnEarlierLeaderDoesNotLowerIt) {
   EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
 }
 
+TEST_F(CommitMarkerTest, LateAttemptOfARetriedWriteDoesNotLowerIt) {
+  log.store->first_attempt_delay_ms = 10'000;
+  commit_and_mark(3);
+  scheduler.run_for(10'000);
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+  EXPECT_FALSE(get_driver(a).get_status().is_store_outdated);
+}
+
 TEST_F(CommitMarkerTest, RemovalSucceedsOnlyOnceItIsMarked) {
   const auto remove_replica = [this] {
     Status result = absl::UnknownError("no reply");

@@ -1,8 +1,10 @@
 #include "simulation/simulated_store.h"
 
 #include <cstring>
+#include <utility>
 
 #include "cluster/archive/archive.h"
+#include "io/store/retry.h"
 
 namespace kestrel::simulation {
 
@@ -16,6 +18,13 @@ Status SimulatedStore::put_object(const std::string& key, std::string_view bytes
   const bool is_new_chunk = key.starts_with(archive::kChunkKeyPrefix) && !objects_.contains(key);
   scheduler_.counters["archived_chunks"] += is_new_chunk;
   Object object{.bytes = std::string(bytes), .version_count = version_count};
+  if (const auto delay_ms = std::exchange(first_attempt_delay_ms, std::nullopt)) {
+    scheduler_.schedule_task(*delay_ms, [this, key, object] { objects_[key] = object; });
+    Status next_result = absl::UnavailableError("the put timed out");
+    RETURN_IF_ERROR(store::retry_request(
+        {}, [&] { return store::AttemptResult{std::exchange(next_result, {})}; },
+        {.sleep_for = [](Clock::duration) {}}));
+  }
   switch (is_new_chunk && scheduler_.draw_percent(30) ? put_fault : PutFault::kNone) {
     case PutFault::kLost:
       return {};

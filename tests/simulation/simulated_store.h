@@ -2,6 +2,7 @@
 #pragma once
 
 #include <climits>
+#include <optional>
 #include <set>
 
 #include "io/store/object_store.h"
@@ -41,6 +42,8 @@ class SimulatedStore final : public store::ObjectStore {
   std::string unreadable_key;
   // If not empty, puts of keys with this prefix fail.
   std::string denied_prefix;
+  // If set, the next put succeeds at its second attempt, and its first one arrives this much later.
+  std::optional<TimeMs> first_attempt_delay_ms;
   // Puts of a key fail once it has had this many, as in a bucket with versioning.
   int max_version_count = INT_MAX;
   bool is_down = false;

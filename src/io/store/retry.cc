@@ -20,6 +20,8 @@ constexpr Clock::duration kMaxBackoff = 10s;
 constexpr Clock::duration kMaxEarlyDelay = 2s;
 constexpr Clock::duration kProgressInterval = 10s;
 
+thread_local std::uint64_t thread_retry_count = 0;
+
 // Jitter keeps the threads of many processes from retrying together.
 Clock::duration add_jitter(Clock::duration backoff) {
   std::random_device device;
@@ -41,6 +43,8 @@ void log_progress(const Status& error, Clock::duration elapsed, Clock::duration 
 
 }  // namespace
 
+std::uint64_t get_thread_retry_count() { return thread_retry_count; }
+
 Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
                      const RetryClock& clock, std::string request_kind) {
   const Clock::time_point start_time = clock.get_time();
@@ -57,6 +61,7 @@ Status retry_request(Clock::duration timeout, const std::function<AttemptResult(
       log_progress(result.status, elapsed, timeout);
       request.set_error(get_message(result.status));
     }
+    ++thread_retry_count;
     clock.sleep_for(delay);
     backoff = std::min(2 * backoff, kMaxBackoff);
   }

@@ -27,4 +27,8 @@ struct RetryClock {
 Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
                      const RetryClock& clock = {}, std::string request_kind = "");
 
+// The attempts that the calling thread has repeated. If that number rises during a successful
+// write, an earlier attempt of that write may still take effect later.
+std::uint64_t get_thread_retry_count();
+
 }  // namespace kestrel::store

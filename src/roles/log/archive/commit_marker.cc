@@ -5,6 +5,7 @@
 #include "cluster/archive/envelope.h"
 #include "cluster/archive/log_marker.h"
 #include "io/store/directory_store.h"
+#include "io/store/retry.h"
 
 namespace kestrel::log {
 namespace {
@@ -173,8 +174,10 @@ Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
   const bool is_ordered = !own_key_.empty();
   const raft::wire::CommitMarker marker = make_marker(status);
   written_entry_ = {};
+  const std::uint64_t retry_count = store::get_thread_retry_count();
   RETURN_IF_ERROR(store_->put_object(is_ordered ? own_key_ : format_fixed_key(log_id),
                                      archive::encode_envelope(kMagic, marker)));
+  const bool has_pending_attempt = store::get_thread_retry_count() != retry_count;
   written_entry_ = status.committed_entry;
   replica_.observe_commit_marker(log_id, {marker, status.marker_request_id,
                                           is_ordered ? kWriteOfOrderedKey : kWriteOfFixedKey});
@@ -187,7 +190,7 @@ Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
     spdlog::warn("cannot delete an old commit marker: {}", get_message(deletion));
     break;
   }
-  if (++own_key_write_count_ >= kMaxWritesPerKey) own_key_.clear();
+  if (++own_key_write_count_ >= kMaxWritesPerKey || has_pending_attempt) own_key_.clear();
   return {};
 }
 
