@@ -22,6 +22,10 @@ The first version changed the key only after a failed call. An independent model
 one call: an attempt that got 504 arrived later, lowered the marker, and made the current store look outdated. A repeated attempt
 now ends its key too (`LateAttemptOfARetriedWriteDoesNotLowerIt`).
 
+The same tester showed that a running leader replaced a damaged marker in an outdated copy, and so accepted the copy. The key's
+name now shows a copy from before the current key. Within one key, the copy cannot be told from a current store with a bad sector,
+which must heal without an operator. A second object for each update would tell them apart, at twice the writes; that was not built.
+
 Release 0.4.0 reads only the fixed key, so leaders keep writing that below feature level 4. It is never deleted.
 
 **Tests.** `NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted`, `AdvancesInABucketWithALowerVersionLimit`,

@@ -163,6 +163,22 @@ TEST_F(CommitMarkerTest, LeaderLeavesAnOutdatedCopyUnchangedUntilItIsAccepted) {
   EXPECT_EQ(read_marked_entry(), copied_entry);
 }
 
+TEST_F(CommitMarkerTest, OnlyTheKeyOfADamagedMarkerShowsAnOutdatedCopy) {
+  for (const bool has_later_key : {false, true}) {
+    const std::string key = list_markers().back().key;
+    const auto use_copy = log.store->capture_copy();
+    if (has_later_key) log.crash_replica(a);
+    commit_and_mark(2);
+    use_copy();
+    ASSERT_OK(log.store->put_object(key, ""));
+    commit_and_mark(2);
+    // A documented limit: within one key, the copy looks like a current store with a damaged
+    // marker.
+    EXPECT_EQ(get_driver(log.find_leader()).get_status().is_store_outdated, has_later_key);
+    EXPECT_EQ(list_markers().back().key == key, has_later_key);
+  }
+}
+
 TEST_F(CommitMarkerTest, FullRestartDoesNotTrustAnOutdatedCopy) {
   const auto use_copy = log.store->capture_copy();
   commit_and_mark(2);

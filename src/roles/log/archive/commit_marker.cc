@@ -22,6 +22,10 @@ std::string format_ordered_key_prefix(std::int64_t log_id) {
   return fmt::format("{}{}-", kOrderedMarkerKeyPrefix, log_id);
 }
 
+std::string format_ordered_key(std::int64_t log_id, raft::Term term, std::uint64_t sequence) {
+  return fmt::format("{}{:020}-{:020}", format_ordered_key_prefix(log_id), term, sequence);
+}
+
 Result<std::vector<std::string>> list_ordered_keys(store::ObjectStore& store, std::int64_t log_id) {
   ASSIGN_OR_RETURN(const auto objects, store.list_objects(format_ordered_key_prefix(log_id)));
   std::vector<std::string> keys;
@@ -138,7 +142,13 @@ Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, 
   read_error_count_ = may_write && absl::IsUnknown(stored.status()) ? read_error_count_ + 1 : 0;
   const bool is_damaged =
       absl::IsDataLoss(stored.status()) || read_error_count_ > kMaxReadErrorCount;
-  if (!may_write || !is_damaged || !status.verified_marker_entry) {
+  // The key of a damaged marker can still show an outdated copy, which is as if it had none.
+  const std::string min_key =
+      std::max(written_key_, format_ordered_key(log_id, status.min_marker_entry.term, 0));
+  const bool is_key_outdated =
+      status.min_marker_entry != raft::EntryId() && (keys.empty() || keys.back() < min_key);
+  if (is_damaged && is_key_outdated) stored = raft::wire::CommitMarker();
+  if (!may_write || stored.ok() || !is_damaged || !status.verified_marker_entry) {
     RETURN_IF_ERROR(stored.status());
     replica_.observe_commit_marker(log_id, {*stored, status.marker_request_id});
     RETURN_IF_ERROR(check_marker_is_current(*stored, status, store_->get_url()));
@@ -167,8 +177,7 @@ Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
   using enum raft::MarkerObservation::Source;
   const std::int64_t log_id = status.tentative_log_id;
   if (own_key_.empty() && (status.uses_ordered_marker_keys || !stored_keys.empty())) {
-    own_key_ = fmt::format("{}{:020}-{:020}", format_ordered_key_prefix(log_id), status.term,
-                           next_key_sequence_++);
+    own_key_ = format_ordered_key(log_id, status.term, next_key_sequence_++);
     own_key_write_count_ = 0;
   }
   const bool is_ordered = !own_key_.empty();
@@ -179,6 +188,7 @@ Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
                                      archive::encode_envelope(kMagic, marker)));
   const bool has_pending_attempt = store::get_thread_retry_count() != retry_count;
   written_entry_ = status.committed_entry;
+  written_key_ = own_key_;
   replica_.observe_commit_marker(log_id, {marker, status.marker_request_id,
                                           is_ordered ? kWriteOfOrderedKey : kWriteOfFixedKey});
 

@@ -55,7 +55,9 @@ class CommitMarkerUpdater {
   int read_error_count_ = 0;
   // The entry of the last write, unless that failed.
   raft::EntryId written_entry_;
-  // The ordered key of that write. Empty if the next write needs a new one.
+  // The last ordered key that was written.
+  std::string written_key_;
+  // The same, but empty if the next write needs a new one.
   std::string own_key_;
   int own_key_write_count_ = 0;
   std::uint64_t next_key_sequence_ = 0;
