@@ -22,10 +22,10 @@ constexpr ExpectedWork kExpectedWork[] = {
     {Tier::kCold, false, Method::kHits, {}, 572'300},
     {Tier::kCold, true, Method::kTwoSteps, {}, 432'500},
     {Tier::kCold, false, Method::kTwoSteps, {}, 1'952'200},
-    // At the calibrated effort, the search without a match reads most of so small a slice. A wider
-    // radius shows only at a lower one.
-    {Tier::kHot, true, Method::kTwoSteps, 0.4F, 43'000},
-    {Tier::kHot, false, Method::kTwoSteps, 0.4F, 198'300},
+    // At the calibrated effort, the search without a match reads most of so small a slice. A
+    // lower one stands for a large index.
+    {Tier::kHot, true, Method::kTwoSteps, 0.4F, 77'500},
+    {Tier::kHot, false, Method::kTwoSteps, 0.4F, 461'400},
     {Tier::kCold, true, Method::kTwoSteps, 0.4F, 306'900},
     {Tier::kCold, false, Method::kTwoSteps, 0.4F, 884'900},
 };

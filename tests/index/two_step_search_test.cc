@@ -49,6 +49,14 @@ TEST(TwoStepSearchTest, OnlyAGarmentOnAnotherBackgroundNeedsTheSecondStep) {
   }
 }
 
+TEST(TwoStepSearchTest, CheapHotWalkGoesBeyondALoweredEffort) {
+  const dataset::Dataset data = dataset::make_background_dataset(36'000, 200, 0.5);
+  IndexPair indexes(data.rows, kThreadCount);
+  indexes.set_match_effort(0.3F);
+  EXPECT_LT(measure_quality(indexes, Tier::kHot, data.queries, Method::kOneStep).missing_best_share,
+            0.01);
+}
+
 TEST(TwoStepSearchTest, ExactScanNeedsNoSecondStep) {
   const dataset::Dataset data = dataset::make_background_dataset(1000, 20, 0.5);
   const IndexPair indexes(data.rows, kThreadCount);

@@ -53,6 +53,9 @@ constexpr float kMaxMatchEdgeLength = 1.4F;
 // See estimate_match_offset. The share of a radius rises from 0 to 1 between these mean gains.
 constexpr float kMaxUnalignedGain = 0.5F;
 constexpr float kAlignedGain = 0.75F;
+// See raise_match_effort. A step about doubles the work of a walk.
+constexpr index::WorkUnits kMaxRaisedWalkWork = 200'000;
+constexpr float kMatchEffortStep = 0.1F;
 constexpr float kLayerScanWorkPerWalkWork = 2;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // See predict_remaining_work. A walk costs as much as a scan if it expands about 3% of the nodes.
@@ -172,7 +175,8 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
-         scan_upper_layer() || extend_walk() || start_match_walk() || scan_match_layer();
+         scan_upper_layer() || extend_walk() || start_match_walk() || scan_match_layer() ||
+         raise_match_effort();
 }
 
 void GraphSearch::add_reached_nodes() {
@@ -398,6 +402,17 @@ bool GraphSearch::scan_match_layer() {
     return true;
   }
   return false;
+}
+
+// A query beside a tight cluster is unlike the planted ones, and needs the full rule. Its walk is
+// cheap, so that rule applies as far as any walk stays cheap.
+bool GraphSearch::raise_match_effort() {
+  const float full_effort = matcher_.get_query().effort;
+  if (!is_seeking_match_ || match_effort_ >= full_effort || charged_work_ > kMaxRaisedWalkWork)
+    return false;
+  match_effort_ = std::min(match_effort_ + kMatchEffortStep, full_effort);
+  update_limits();
+  return true;
 }
 
 // If the photos of most products differ in the query's direction, a match lies at the near end of

@@ -90,6 +90,8 @@ class GraphSearch {
   // Scans the lowest upper layer that costs little more than the walk has. Returns false if it
   // already has.
   bool scan_match_layer();
+  // Takes a lowered effort one step toward the full one. Returns false unless the walk is cheap.
+  bool raise_match_effort();
   // Returns how much farther from the query than a match its node may be.
   float estimate_match_offset() const;
   // Returns how far the walk must go to find a row above `best_score`.
