@@ -12,6 +12,7 @@ Release 0.4.0 failed 2,000 searches/s at 48M images. The rules of [W5](w5-match-
    would add nothing, so most queries with a match need none. The gateway runs the second one once, from the best hit of both tiers.
 2. **One match effort per index** scales the radius, in both tiers (`planted_matches.h`). It is the highest effort up to 1 at which the median planted
    query costs at most 400,000 work units, or more if 2 of 192 planted rows need more. Both tiers derive it when they load, so no format changes.
+   The rows move toward other regions and across gaps. A hot walk that ends below 200,000 units raises a lowered effort in steps.
 3. **A long hot walk samples up to 1,024 nodes**, predicts its rest from the share within its limits, and yields to the scan if that is cheaper.
 
 ## Cost check
@@ -51,6 +52,28 @@ The other classes did not change, because their walks were cheaper than the scan
 
 **Loading.** On the loaded machine, the hot partition loaded in 18 to 27 s instead of 22 to 43, because its planted searches are shorter. The cold segment
 opened in 16 to 18 s instead of 2 to 4: it now runs about 2,500 searches on four threads. A segment of under 400,000 nodes runs none.
+
+## Two wrong calibrations
+
+The figures above precede both fixes.
+
+**Gaps between clusters.** The recall suite passed on 16 corpora of 500,000 rows, whose partitions mostly keep the full rule. With 1.5M rows of `backgrounds` in one partition,
+the hot tier missed 3.6% of the best matches in a cluster, and 4.2% in one process. The backgrounds differ along directions of low variance, so the differences between regions
+held mostly garment, and were too easy. The calibration now also looks for a gap: it starts from another row, and repeatedly shortens the offset and replaces it with the difference between the
+means of the hits at its two ends. Only a gap survives that. The effort became 0.91, and 0.5% of 2,000 were missed, for 142,000 distances instead of 66,000.
+Ending the iteration when the two ends share hits failed, because the noise of the means sustains itself. The offset's length decides instead. `reference` has such gaps too:
+on 1.5M of its rows, the second hardest row needed 0.75, across a gap.
+
+**Tight clusters.** An independent model tester put queries between a product and 500 lookalikes, in a hot partition of 231,000 rows. Cells are misses per 1,000.
+
+| Rule | Ordinary product | Product unlike all others |
+|---|---|---|
+| Release 0.4.0 | 5 | 196 |
+| The calibrated effort | 30 | 398 |
+| And always a layer scan of up to 100,000 units | 30 | 398 |
+| **The effort rises while the walk is below 200,000 units** | 8 | 228 |
+
+The second column is open, as it was in 0.4.0.
 
 ## Options
 
@@ -92,4 +115,4 @@ That costs a hot search nothing measurable, and a cold one without a match about
 ## Tests
 
 `SearchWorkTest` holds the counted work of both tiers within a tenth, on 100,000 rows of a corpus of 10M. A slice of `dense-750m` would take 150 core-seconds to generate.
-`TwoStepSearchTest` covers both steps. `HotWalkYieldsEarlyToACheaperScan` fails without the prediction. `EffortIsTheHighestCheapOneUnlessTheRowsNeedMore` covers the shared rule.
+`TwoStepSearchTest` covers both steps. `HotWalkYieldsEarlyToACheaperScan` fails without the prediction. `PlantedMatchesTest` covers the shared rule and the gaps.
