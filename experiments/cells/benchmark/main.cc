@@ -99,6 +99,7 @@ class Benchmark {
     std::vector<index::HitCollector> seeds;
     // The graph lacks attributes. Under such a filter, these are the seeds.
     std::vector<index::HitCollector> graph_hits;
+    bool has_graph_hits = false;
   };
 
   // All designs share the probes and queries that the first one has made.
@@ -115,6 +116,7 @@ class Benchmark {
       prepared.graph_hits = prepared.seeds;
       const NodeFilter filter = prepared.query_class.get_filter();
       if (filter.min_attribute == 0 && filter.max_attribute == UINT16_MAX) measure_graph(prepared);
+      if (prepared.query_class.names_merchants) measure_list(prepared);
       classes_.push_back(std::move(prepared));
     }
   }
@@ -144,9 +146,29 @@ class Benchmark {
       };
       return measure_class(label, corpus_.data, query_class, search, prepared.seeds, measurement_);
     };
+    prepared.has_graph_hits = true;
     prepared.graph_hits = measure_goal("graph hits", index::SearchGoal::kHits);
     if (options_.measures_graph_match)
       measure_goal("graph both", index::SearchGoal::kHitsAndBestMatch);
+  }
+
+  // Scores every node of the named merchants, as a list of each merchant's nodes allows.
+  void measure_list(const PreparedClass& prepared) const {
+    const QueryClass& query_class = prepared.query_class;
+    std::vector<std::uint32_t> nodes;
+    for (std::uint32_t node = 0; node < set_.size(); ++node) {
+      if (query_class.visible_owners[set_.tags[node].owner] != 0) nodes.push_back(node);
+    }
+    const auto search = [&](std::size_t rank, index::HitCollector& hits) {
+      const CellQuery query{query_class.cases[rank].vector, {.last_hit = kExactRule}};
+      NodeScorer scorer(set_, query, hits);
+      for (std::size_t begin = 0; begin < nodes.size(); begin = 2 * begin + 256)
+        scorer.score_nodes(
+            std::span(nodes).subspan(begin, std::min(begin + 256, nodes.size() - begin)));
+      scorer.finish_search();
+      return scorer.get_counts();
+    };
+    measure_class("list exact", corpus_.data, query_class, search, prepared.seeds, measurement_);
   }
 
   void measure_mode(const std::string& label, const CellIndex& index, StopRule rule,
@@ -159,6 +181,7 @@ class Benchmark {
     if (mode.starts_with("exact")) measurement.max_query_count = options_.proof_count;
     const bool follows_graph = mode != "hits" && mode != "both";
     for (const PreparedClass& prepared : classes_) {
+      if (mode == "match" && !prepared.has_graph_hits) continue;
       std::vector<CellQuery> queries;
       for (const QueryCase& query : prepared.query_class.cases) {
         queries.push_back({query.vector, rule, prepared.query_class.get_filter()});

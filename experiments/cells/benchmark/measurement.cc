@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/thread_cpu_time.h"
+#include "cells/nodes/prefetch.h"
 #include "index/cold/format/arrays.h"
 
 namespace kestrel::cells {
@@ -97,15 +98,16 @@ std::vector<index::HitCollector> measure_class(const std::string& label,
 
 void measure_bandwidth() {
   const auto bytes = allocate_resident_bytes(std::size_t{1} << 29);
-  for (const std::size_t run_bytes : {std::size_t{64}, std::size_t{512}, std::size_t{1} << 20}) {
+  for (const std::size_t run_bytes : {std::size_t{64}, std::size_t{2048}, std::size_t{1} << 20}) {
     const std::size_t run_count = bytes.size() / run_bytes;
-    const std::size_t prefetch_distance = 4096 / run_bytes;
+    const std::size_t prefetch_distance = 8192 / run_bytes;
     const auto get_run = [&](std::size_t rank) {
       return std::span(&bytes[(mix_bits(rank) & (run_count - 1)) * run_bytes], run_bytes);
     };
     const float time_us = measure_microseconds([&] {
       for (std::size_t rank = 0; rank < run_count; ++rank) {
-        if (prefetch_distance > 0) cold::prefetch_array(get_run(rank + prefetch_distance));
+        if (prefetch_distance > 0)
+          prefetch_elements(get_run(rank + prefetch_distance).data(), run_bytes);
         read_lines(get_run(rank));
       }
     });

@@ -23,12 +23,16 @@ void set_filter(const NodeSet& set, QueryClass& result) {
   } else if (result.name == "tenth-visible") {
     for (const MerchantId id : set.merchant_ids)
       result.visible_owners.push_back(mix_bits(id) % 10 == 0);
-  } else if (result.name == "named-merchants") {
+  } else if (result.name.ends_with("-merchants")) {
     result.names_merchants = true;
     result.visible_owners.resize(set.merchant_ids.size());
-    // Buyers name merchants in proportion to their size.
-    for (std::size_t rank = 0; rank < kNamedCount; ++rank)
-      result.visible_owners[set.tags[mix_bits(rank) % set.size()].owner] = 1;
+    for (std::size_t rank = 0; rank < kNamedCount; ++rank) {
+      // Large merchants are drawn in proportion to their size.
+      const std::size_t owner = result.name == "large-merchants"
+                                    ? set.tags[mix_bits(rank) % set.size()].owner
+                                    : mix_bits(rank) % set.merchant_ids.size();
+      result.visible_owners[owner] = 1;
+    }
   }
   const NodeFilter combined = result.get_filter();
   const auto count =
@@ -154,9 +158,10 @@ index::HitCollector QueryClass::make_collector(const QueryCase& query) {
 }
 
 std::vector<std::string> list_class_names() {
-  return {"match",          "no-match",          "planted",       "shifted",         "random",
-          "neighbor-match", "neighbor-no-match", "tenth-visible", "named-merchants", "attribute-50",
-          "attribute-5",    "attribute-1",       "attribute-0.1", "attribute-0.01",  "one-region"};
+  return {"match",           "no-match",       "planted",           "shifted",
+          "random",          "neighbor-match", "neighbor-no-match", "tenth-visible",
+          "large-merchants", "any-merchants",  "attribute-50",      "attribute-5",
+          "attribute-1",     "attribute-0.1",  "attribute-0.01",    "one-region"};
 }
 
 Scores compute_scores(const dataset::Dataset& data, const Vector& query,

@@ -1,6 +1,6 @@
 #include "cells/boxes/box_index.h"
 #include "cells/cones/cell_scanner.h"
-#include "index/cold/format/arrays.h"
+#include "cells/nodes/prefetch.h"
 
 namespace kestrel::cells {
 
@@ -55,8 +55,8 @@ class BoxSearch {
       if (cells[rank].first > BoxIndex::get_box_limit(scorer_.get_balls(), kGroupStage)) break;
       if (rank + 1 < cells.size()) {
         const BoxIndex::Cell& next = index_.cells_[cells[rank + 1].second];
-        cold::prefetch_bytes(&index_.block_boxes_[next.first_tile],
-                             next.block_count * sizeof(BoxTile) / kBlockSize);
+        prefetch_elements(&index_.block_boxes_[next.first_tile],
+                          (next.block_count + kBlockSize - 1) / kBlockSize);
       }
       const BoxIndex::Cell& cell = index_.cells_[cells[rank].second];
       select_boxes(&index_.block_boxes_[cell.first_tile], cell.block_count, kCellStage,
@@ -93,12 +93,12 @@ class BoxSearch {
 
   // Removes the blocks that have no survivor after one more stage.
   void test_stage(const CodeBlock* codes, const CodeTables& tables) {
-    constexpr std::size_t kPrefetchDistance = 12;
+    constexpr std::size_t kPrefetchDistance = 32;
     counts_.byte_count += survivors_.size() * sizeof(CodeBlock);
     std::size_t kept_count = 0;
     for (std::size_t rank = 0; rank < survivors_.size(); ++rank) {
       if (rank + kPrefetchDistance < survivors_.size())
-        cold::prefetch_bytes(&codes[survivors_[rank + kPrefetchDistance].block], sizeof(CodeBlock));
+        prefetch_elements(&codes[survivors_[rank + kPrefetchDistance].block]);
       Survivors& block = survivors_[kept_count] = survivors_[rank];
       block.mask &= kernels_.test_codes(codes[block.block], tables, block.sums);
       kept_count += block.mask != 0 ? 1 : 0;
@@ -147,8 +147,8 @@ StageTest BoxIndex::make_stage_test() const {
   for (std::uint32_t slot = 0; slot < slot_nodes_.size(); ++slot) {
     if (slot_nodes_[slot] != kNoNode) slots[slot_nodes_[slot]] = slot;
   }
-  return [this, slots = std::move(slots)](Stage stage, const Vector& query, const Ball& ball,
-                                          std::uint32_t node) {
+  return [this, slots = std::move(slots)](Stage stage, const Vector& query, const Vector&,
+                                          const Ball& ball, std::uint32_t node) {
     const BoxKernels kernels = get_box_kernels();
     const Balls balls{{ball}, 1};
     const Column point = project_vector(simd::rotate_vector(query));

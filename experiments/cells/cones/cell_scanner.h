@@ -5,6 +5,7 @@
 
 #include "cells/cones/cone_data.h"
 #include "cells/nodes/node_scorer.h"
+#include "cells/nodes/prefetch.h"
 
 namespace kestrel::cells {
 
@@ -21,7 +22,9 @@ struct RankedCenter {
 // exclude a cell.
 inline float get_center_limit(float base_distance, const Ball& ball, Stage stage) {
   const float factor = ball.factors[stage];
-  return factor < 1 ? base_distance + 2 * factor * ball.distance : HUGE_VALF;
+  // The ball is the larger one if a filter has excluded the nearest cells.
+  const float base = std::max(base_distance, ball.distance * ball.distance);
+  return factor < 1 ? base + factor * ball.gap_unit : HUGE_VALF;
 }
 
 // Returns the unit vector that `query` stands for, in the basis of simd::rotate_vector.
@@ -34,13 +37,20 @@ class CellScanner {
 
   // With an infinite `base_distance`, the cell counts for every ball.
   void queue_cell(RankedCenter cell, float base_distance) {
-    __builtin_prefetch(&data_.extents[cell.index]);
+    prefetch_line(&data_.extents[cell.index]);
     queue_.push_back({cell, cell.index, base_distance});
   }
   // Batches start small, because the first cells shrink the balls the most.
   bool is_batch_full() const { return queue_.size() >= batch_size_; }
   // Scans the queued cells. The scorer's balls may shrink.
   void scan_batch();
+
+  // With so few nodes, the balls reach so many cells that reading the whole column is faster.
+  static bool prefers_column_scan(const NodeFilter& filter) {
+    return filter.visible_owners.empty() && filter.selectivity < 0.003F;
+  }
+  // Replaces the group, cell and code stages. Requires prefers_column_scan.
+  void scan_column();
 
  private:
   struct QueuedExtent {
@@ -49,9 +59,9 @@ class CellScanner {
     float base_distance;
   };
 
-  // Prefetches the extent's tiles, and queues the extent that follows it.
+  // Lists the tiles of the extent that the test selects, and queues the extent that follows it.
   void prepare_extent(QueuedExtent queued, SignTest& test);
-  void scan_extent(const Extent& extent, const SignTest& test);
+  void scan_tiles(std::uint32_t first_tile, const SignTest& test);
   void score_matches();
 
   const ConeData& data_;
@@ -63,6 +73,11 @@ class CellScanner {
   alignas(64) Vector query_;
   std::size_t batch_size_ = 2;
   std::vector<QueuedExtent> queue_;
+  // The tiles that this batch scans, in order. The first `listed_count_` elements are valid, and
+  // the later ones are the indexes of any tiles.
+  std::vector<std::uint32_t> listed_tiles_;
+  std::size_t listed_count_ = 0;
+  std::size_t scanned_count_ = 0;
   std::vector<TileMatches> matches_;
   std::size_t match_count_ = 0;
   std::vector<std::uint32_t> nodes_;

@@ -103,8 +103,9 @@ void ConeData::store_node(const EncodedNode& node, std::size_t group, std::size_
   const std::size_t slot = std::size_t{extent.first_tile} * kTileSize + extent.node_count;
   for (std::size_t row = 0; row < kDimension / 8; ++row)
     tiles[slot / kTileSize].bytes[row][slot % kTileSize] = node.signs >> 8 * row;
-  slot_owners[slot] = set.tags[node.node].owner;
-  slot_attributes[slot] = set.tags[node.node].attribute;
+  // The unused slots repeat these values. Any constant would pass some selective filter.
+  std::fill_n(&slot_owners[slot], kTileSize - slot % kTileSize, set.tags[node.node].owner);
+  std::fill_n(&slot_attributes[slot], kTileSize - slot % kTileSize, set.tags[node.node].attribute);
 
   extent.max_radii[rank] = std::max(extent.max_radii[rank], encode_radius(node.max_radius));
   extent.min_radii[rank] =

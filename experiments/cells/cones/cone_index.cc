@@ -1,7 +1,7 @@
 #include "cells/cones/cone_index.h"
 
 #include "cells/cones/cell_scanner.h"
-#include "index/cold/format/arrays.h"
+#include "cells/nodes/prefetch.h"
 
 namespace kestrel::cells {
 namespace {
@@ -11,10 +11,11 @@ constexpr std::size_t kNearGroupCount = 12;
 // The base distance is that of the cell with this rank among them. It varies less than the lowest.
 constexpr std::size_t kBaseCellRank = 3;
 
-bool is_nearer(RankedCenter left, RankedCenter right) {
-  return std::pair(left.squared_distance, left.index) <
-         std::pair(right.squared_distance, right.index);
-}
+constexpr auto is_nearer = [](RankedCenter left, RankedCenter right) {
+  return left.squared_distance != right.squared_distance
+             ? left.squared_distance < right.squared_distance
+             : left.index < right.index;
+};
 
 // The group or the cell stage, for the union of the balls.
 class CenterTest {
@@ -40,8 +41,8 @@ class CenterTest {
 
 [[gnu::always_inline]] inline void prefetch_cells(const ConeData& data, RankedCenter center) {
   const Group& group = data.groups[center.index];
-  cold::prefetch_array(std::span(&data.cell_centroids.codes[group.first_cell], group.cell_count));
-  cold::prefetch_array(std::span(&data.cell_centroids.shapes[group.first_cell], group.cell_count));
+  prefetch_elements(&data.cell_centroids.codes[group.first_cell], group.cell_count);
+  prefetch_elements(&data.cell_centroids.shapes[group.first_cell], group.cell_count);
 }
 
 // The distances from one query to all groups, and to the cells of the nearest ones.
@@ -51,6 +52,7 @@ class CenterRanking {
       : data_(data), query_(query), group_distances_(data.groups.size()) {
     data.group_centroids.compute_distances(query, 0, data.groups.size(), group_distances_.data());
     std::vector<RankedCenter> nearest;
+    nearest.reserve(kNearGroupCount);
     for (std::uint32_t group = 0; group < data.groups.size(); ++group) {
       const RankedCenter center{group_distances_[group], group};
       if (nearest.size() == kNearGroupCount && !is_nearer(center, nearest.back())) continue;
@@ -76,6 +78,10 @@ class CenterRanking {
                                            cell_distances_.data());
     for (std::uint32_t rank = 0; rank < group.cell_count; ++rank)
       visit(RankedCenter{cell_distances_[rank], group.first_cell + rank});
+  }
+
+  void limit_bases(const BaseDistances& max_distances) {
+    std::ranges::transform(base_distances, max_distances, base_distances.begin(), std::ranges::min);
   }
 
   // The distance of a near group is infinite.
@@ -108,8 +114,7 @@ class ConeSearch {
         counts_(scorer.get_counts()),
         ranking_(data, scorer.get_quantized_query()),
         scanner_(data, scorer) {
-    std::ranges::transform(ranking_.base_distances, scorer.get_query().max_base_distances,
-                           ranking_.base_distances.begin(), std::ranges::min);
+    ranking_.limit_bases(scorer.get_query().max_base_distances);
     counts_.base_distances = ranking_.base_distances;
   }
 
@@ -139,12 +144,18 @@ class ConeSearch {
   }
 
   void scan_far_groups() {
-    constexpr std::size_t kPrefetchDistance = 2;
+    constexpr std::size_t kPrefetchDistance = 4;
     std::vector<RankedCenter> groups;
+    groups.resize(data_.groups.size());
+    const CenterTest tests[] = {
+        {data_.group_centroids, ranking_.base_distances[kGroupStage], balls_, kGroupStage},
+        {data_.group_centroids, HUGE_VALF, balls_, kGroupStage}};
+    std::size_t group_count = 0;
     for (std::uint32_t index = 0; index < data_.groups.size(); ++index) {
-      if (admits_group(ranking_.get_far_group(index)))
-        groups.push_back(ranking_.get_far_group(index));
+      const RankedCenter group = groups[group_count] = ranking_.get_far_group(index);
+      group_count += tests[data_.groups[index].holds_outliers].admits_center(group) ? 1 : 0;
     }
+    groups.resize(group_count);
     std::ranges::sort(groups, is_nearer);
     std::vector<RankedCenter> cells;
     for (std::size_t rank = 0; rank < groups.size(); ++rank) {
@@ -208,17 +219,25 @@ bool passes_sign_test(const ConeData& data, const CellOffset& offset, const Ball
   get_tile_kernels().prepare_test(offset, extent, kMaxExtentTileCount, &ball, 1, test);
   test.tile_mask &= 1U << location.rank / kTileSize;
   TileMatches matches[2] = {};
-  get_tile_kernels().scan_signs(test, data.tiles.data(), extent.first_tile, matches);
+  get_tile_kernels().scan_signs(test, data.tiles.data(), extent.first_tile, &extent.first_tile,
+                                matches);
   return (matches[0].slot_mask >> location.rank % kTileSize & 1) != 0;
 }
 
 }  // namespace
 
-void ConeIndex::scan_cells(NodeScorer& scorer) const { ConeSearch(data_, scorer).run_search(); }
+void ConeIndex::scan_cells(NodeScorer& scorer) const {
+  if (CellScanner::prefers_column_scan(scorer.get_query().filter)) {
+    CellScanner(data_, scorer).scan_column();
+  } else {
+    ConeSearch(data_, scorer).run_search();
+  }
+}
 
 StageTest ConeIndex::make_stage_test() const {
   return [&data = data_, locations = locate_nodes(data_)](Stage stage, const Vector& query,
-                                                          const Ball& ball, std::uint32_t node) {
+                                                          const Vector& origin, const Ball& ball,
+                                                          std::uint32_t node) {
     const NodeLocation& location = locations[node];
     const simd::Int16Query quantized = simd::quantize_query(query);
     RankedCenter cell{.index = location.cell};
@@ -228,7 +247,9 @@ StageTest ConeIndex::make_stage_test() const {
       return passes_sign_test(data, data.get_offset(rotated, cell.index, cell.squared_distance),
                               ball, location);
     }
-    const CenterRanking ranking(data, quantized);
+    CenterRanking ranking(data, quantized);
+    if (origin != query)
+      ranking.limit_bases(CenterRanking(data, simd::quantize_query(origin)).base_distances);
     const RankedCenter group = ranking.get_far_group(location.group);
     const CenterTest test = ranking.make_test(group, {{ball}, 1}, stage);
     if (stage == kCellStage) return test.admits_center(cell);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "cells/cones/tile_kernels.h"
+#include "cells/nodes/prefetch.h"
 
 namespace kestrel::cells {
 
@@ -114,9 +115,13 @@ class TileKernelTemplate {
   }
 
   static TileMatches* scan_signs(const SignTest& test, const SignTile* tiles,
-                                 std::uint32_t first_tile, TileMatches* matches) {
+                                 std::uint32_t first_tile, const std::uint32_t* later_tiles,
+                                 TileMatches* matches) {
     const typename Isa::SignMatcher matcher(test);
     return scan_tiles(test.tile_mask, first_tile, matches, [&](std::size_t tile, std::size_t rank) {
+      const SignTile& later_tile = tiles[*later_tiles++];
+      prefetch_line(later_tile.bytes[0]);
+      prefetch_line(later_tile.bytes[4]);
       return matcher.match_tile(tiles[tile], test.max_sums[rank]);
     });
   }

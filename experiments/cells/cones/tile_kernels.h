@@ -73,8 +73,10 @@ struct TileKernels {
                        const Ball* balls, std::size_t ball_count, SignTest& test);
   // Both write one element for each tile of the mask that has a match, and return the end. Tile i
   // of the mask has the index first_tile + i. They may overwrite one more element.
+  // For each tile, scan_signs prefetches the next one of `later_tiles`. Spreading the prefetches
+  // lets the misses overlap the arithmetic.
   TileMatches* (*scan_signs)(const SignTest& test, const SignTile* tiles, std::uint32_t first_tile,
-                             TileMatches* matches);
+                             const std::uint32_t* later_tiles, TileMatches* matches);
   // `values` has one element per slot. The range is inclusive.
   TileMatches* (*scan_values)(std::uint16_t min_value, std::uint16_t max_value,
                               std::uint32_t tile_mask, const std::uint16_t* values,

@@ -34,8 +34,15 @@ struct Avx512Tiles {
           table = _mm512_add_epi8(
               table, _mm512_shuffle_epi8(weights, _mm512_load_si512(kNibbleShuffles.rows[bit])));
         }
-        signs_[half] = _mm512_shuffle_epi8(_mm512_set1_epi64(test.signs),
-                                           _mm512_shuffle_epi8(rows, _mm512_setzero_si512()));
+        // Permuting the tables by the query's signs saves an exclusive or for each tile.
+        const __m512i signs = _mm512_shuffle_epi8(
+            _mm512_set1_epi64(test.signs), _mm512_shuffle_epi8(rows, _mm512_setzero_si512()));
+        const __m512i indexes = _mm512_set4_epi32(0x0F0E0D0C, 0x0B0A0908, 0x07060504, 0x03020100);
+#pragma GCC unroll 2
+        for (int nibble = 0; nibble < 2; ++nibble) {
+          const __m512i flips = _mm512_srli_epi16(signs, 4 * nibble) & _mm512_set1_epi8(15);
+          tables_[half][nibble] = _mm512_shuffle_epi8(tables_[half][nibble], indexes ^ flips);
+        }
       }
     }
 
@@ -52,14 +59,13 @@ struct Avx512Tiles {
    private:
     __m512i sum_rows(const SignTile& tile, int half) const {
       const __m512i nibble_mask = _mm512_set1_epi8(15);
-      const __m512i bits = _mm512_load_si512(tile.bytes[4 * half]) ^ signs_[half];
+      const __m512i bits = _mm512_load_si512(tile.bytes[4 * half]);
       return _mm512_adds_epu8(
           _mm512_shuffle_epi8(tables_[half][0], bits & nibble_mask),
           _mm512_shuffle_epi8(tables_[half][1], _mm512_srli_epi16(bits, 4) & nibble_mask));
     }
 
     __m512i tables_[2][2];
-    __m512i signs_[2];
   };
 };
 

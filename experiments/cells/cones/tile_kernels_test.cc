@@ -55,8 +55,9 @@ TEST_P(TileKernelsTest, SignScanEqualsThePortableOne) {
     const auto scan_with = [&](const TileKernels& kernels) {
       SignTest test;
       kernels.prepare_test(offset, extent, tile_count, balls, 1 + trial % 2, test);
-      return collect_masks(
-          [&](TileMatches* matches) { return kernels.scan_signs(test, tiles.data(), 0, matches); });
+      return collect_masks([&](TileMatches* matches) {
+        return kernels.scan_signs(test, tiles.data(), 0, Masks{}.data(), matches);
+      });
     };
     const Masks expected = scan_with(kPortableTileKernels);
     ASSERT_EQ(scan_with(kernels_), expected) << "trial=" << trial;

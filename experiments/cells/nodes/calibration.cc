@@ -13,7 +13,7 @@ namespace {
 using MissShares = std::array<double, kStageCount>;
 
 // The cell stage decides most of the work, so it gets most of the misses.
-constexpr MissShares kMatchMissShares = {0.0015, 0.006, 0.0015, 0.0005, 0.0005};
+constexpr MissShares kMatchMissShares = {0.0015, 0.006, 0.001, 0.001, 0.0005};
 constexpr MissShares kHitMissShares = {0.003, 0.010, 0.004, 0.002, 0.001};
 // The searches that create probes are wider than a calibrated one for the hits, but no proofs.
 constexpr HitRule kProbeRule = HitRule::make_uniform({0.4F, 0.3F, 0.3F, 0.4F, 0.4F});
@@ -113,7 +113,7 @@ void add_stored_probes(const CellIndex& index, const RegionDirections& direction
   for (const index::Hit& hit : find_other_products(index, query, product_id, kProbeRule, 1))
     score = std::max(score, hit.score);
   if (compute_dot_product(query, photo) > score)
-    probes.first_hits.back().push_back({query, row_index, score});
+    probes.first_hits.back().push_back({query, row_index, score, photo});
 }
 
 // Returns the lowest factor in (0, 1], within 0.004, that `is_admitted` accepts.
@@ -140,15 +140,17 @@ class FactorSelector {
 
   // Without probes from stored photos, the rule is exact.
   HitRule select_rule(std::span<const std::vector<Probe>> lists, const MissShares& miss_shares,
-                      double miss_scale) const {
+                      double miss_scale, bool has_moved_matches) const {
     constexpr double kFarShare = 0.02;
     if (lists[0].empty()) return kExactRule;
     std::vector<float> scores(lists[0].size());
     std::ranges::transform(lists[0], scores.begin(), &Probe::score);
     HitRule rule{.min_near_score = cold::find_quantile(scores, kFarShare)};
+    if (has_moved_matches)
+      rule.typical_distance = make_ball(cold::find_quantile(scores, 0.5), rule).distance;
     for (std::size_t stage = 0; stage < kStageCount; ++stage) {
       for (const std::vector<Probe>& probes : lists) {
-        std::vector<float> factors = find_required_factors(probes, Stage{stage});
+        std::vector<float> factors = find_required_factors(probes, rule, Stage{stage});
         if (factors.empty()) continue;
         const auto raise_factor = [&](std::vector<float> values, float& factor) {
           factor =
@@ -165,21 +167,22 @@ class FactorSelector {
   }
 
  private:
-  std::vector<float> find_required_factors(std::span<const Probe> probes, Stage stage) const {
+  std::vector<float> find_required_factors(std::span<const Probe> probes, const HitRule& rule,
+                                           Stage stage) const {
     std::vector<float> factors(probes.size());
     run_in_parallel(thread_count_, probes.size(), 1, [&](auto rank, auto, auto) {
       factors[rank] = find_lowest_factor(
-          [&](float factor) { return is_admitted(probes[rank], stage, factor); });
+          [&](float factor) { return is_admitted(probes[rank], rule, stage, factor); });
     });
     return factors;
   }
 
-  bool is_admitted(const Probe& probe, Stage stage, float factor) const {
-    StageFactors factors = kExactRule.near_factors;
-    factors[stage] = factor;
-    const Ball ball = make_ball(probe.score, HitRule::make_uniform(factors));
+  bool is_admitted(const Probe& probe, const HitRule& rule, Stage stage, float factor) const {
+    Ball ball = make_ball(probe.score, rule);
+    std::ranges::fill(ball.factors, 1);
+    ball.factors[stage] = factor;
     const std::uint32_t node = nodes_by_row_[probe.row_index];
-    if (stage < kNodeStage) return test_stage_(stage, probe.query, ball, node);
+    if (stage < kNodeStage) return test_stage_(stage, probe.query, probe.origin, ball, node);
     const auto test_code = [&](const simd::Int8Vector& code, float min_cosine) {
       const float cosine = simd::compute_cosine(simd::quantize_query(probe.query), code);
       return may_reach_ball(cosine, min_cosine, ball, stage);
@@ -265,8 +268,8 @@ Probes make_probes(const CellIndex& index, const ProbeCounts& counts, std::size_
 StopRule calibrate_rule(const CellIndex& index, const Probes& probes, double miss_scale,
                         std::size_t thread_count) {
   const FactorSelector selector(index, thread_count);
-  return {selector.select_rule(probes.first_hits, kMatchMissShares, miss_scale),
-          selector.select_rule(probes.last_hits, kHitMissShares, miss_scale)};
+  return {selector.select_rule(probes.first_hits, kMatchMissShares, miss_scale, true),
+          selector.select_rule(probes.last_hits, kHitMissShares, miss_scale, false)};
 }
 
 }  // namespace kestrel::cells

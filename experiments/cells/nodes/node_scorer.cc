@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "index/cold/format/arrays.h"
+#include "cells/nodes/prefetch.h"
 #include "index/hot/group_store.h"
 #include "index/simd/residual_codes.h"
 
@@ -46,7 +46,7 @@ std::vector<NodeScorer::Candidate>& NodeScorer::select_list(
 
 void NodeScorer::score_nodes(std::span<const std::uint32_t> nodes) {
   constexpr std::size_t kChunkSize = 16;
-  constexpr std::size_t kPrefetchDistance = 32;
+  constexpr std::size_t kPrefetchDistance = 64;
   counts_.node_count += nodes.size();
   counts_.byte_count += nodes.size() * (sizeof(simd::Int8Vector) + sizeof(Node));
   std::size_t prefetched_count = 0;
@@ -54,8 +54,8 @@ void NodeScorer::score_nodes(std::span<const std::uint32_t> nodes) {
     const std::span chunk = nodes.subspan(begin, std::min(kChunkSize, nodes.size() - begin));
     const std::size_t prefetch_end = std::min(nodes.size(), begin + kPrefetchDistance);
     for (; prefetched_count < prefetch_end; ++prefetched_count) {
-      __builtin_prefetch(&set_.vectors[nodes[prefetched_count]]);
-      __builtin_prefetch(&set_.nodes[nodes[prefetched_count]]);
+      prefetch_line(&set_.vectors[nodes[prefetched_count]]);
+      prefetch_line(&set_.nodes[nodes[prefetched_count]]);
     }
     std::array<float, kChunkSize> cosines;
     simd::gather_cosines(quantized_query_, set_.vectors.data(), chunk, cosines.data());
@@ -78,9 +78,8 @@ void NodeScorer::open_nodes(std::vector<Candidate>& nodes) {
       if (!may_reach_any_ball(nodes[prefetched_count], kNodeStage)) continue;
       const std::uint32_t node = nodes[prefetched_count].index;
       const std::span<const Photo> photos = set_.get_photos(node);
-      cold::prefetch_array(photos);
-      cold::prefetch_array(
-          std::span(&set_.photo_codes[set_.nodes[node].first_photo], photos.size()));
+      prefetch_elements(photos.data(), photos.size());
+      prefetch_elements(&set_.photo_codes[set_.nodes[node].first_photo], photos.size());
     }
     if (!may_reach_any_ball(nodes[rank], kNodeStage)) continue;
     const std::span<const Photo> photos = set_.get_photos(nodes[rank].index);
@@ -105,7 +104,7 @@ void NodeScorer::score_photos(std::vector<Candidate>& photos) {
   std::ranges::sort(photos, std::greater(), &Candidate::cosine);
   for (const Candidate& photo : photos) {
     if (may_reach_any_ball(photo, kPhotoStage))
-      cold::prefetch_bytes(&set_.rows[set_.photos[photo.index].row_index], sizeof(ImageRow));
+      prefetch_elements(&set_.rows[set_.photos[photo.index].row_index]);
   }
   for (const Candidate& candidate : photos) {
     if (!may_reach_any_ball(candidate, kPhotoStage)) continue;

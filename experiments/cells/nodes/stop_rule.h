@@ -25,6 +25,9 @@ struct HitRule {
   StageFactors near_factors;
   StageFactors far_factors;
   float min_near_score = 1;
+  // If not 0, the gaps of centroids grow with the square of the ball's distance around this value,
+  // as that of a moved match does. Otherwise they grow in proportion.
+  float typical_distance = 0;
 };
 inline constexpr HitRule kExactRule = HitRule::make_uniform({1, 1, 1, 1, 1});
 
@@ -39,6 +42,7 @@ struct Ball {
   float score;
   float sine;  // Of the angle whose cosine is `score`.
   float distance;
+  float gap_unit;  // See get_center_limit.
   float factors[kStageCount];
 };
 
