@@ -147,8 +147,8 @@ StageTest BoxIndex::make_stage_test() const {
   for (std::uint32_t slot = 0; slot < slot_nodes_.size(); ++slot) {
     if (slot_nodes_[slot] != kNoNode) slots[slot_nodes_[slot]] = slot;
   }
-  return [this, slots = std::move(slots)](Stage stage, const Vector& query, const Vector&,
-                                          const Ball& ball, std::uint32_t node) {
+  return [this, slots = std::move(slots)](Stage stage, const Vector& query, const Ball& ball,
+                                          std::uint32_t node) {
     const BoxKernels kernels = get_box_kernels();
     const Balls balls{{ball}, 1};
     const Column point = project_vector(simd::rotate_vector(query));

@@ -236,8 +236,7 @@ void ConeIndex::scan_cells(NodeScorer& scorer) const {
 
 StageTest ConeIndex::make_stage_test() const {
   return [&data = data_, locations = locate_nodes(data_)](Stage stage, const Vector& query,
-                                                          const Vector& origin, const Ball& ball,
-                                                          std::uint32_t node) {
+                                                          const Ball& ball, std::uint32_t node) {
     const NodeLocation& location = locations[node];
     const simd::Int16Query quantized = simd::quantize_query(query);
     RankedCenter cell{.index = location.cell};
@@ -247,9 +246,7 @@ StageTest ConeIndex::make_stage_test() const {
       return passes_sign_test(data, data.get_offset(rotated, cell.index, cell.squared_distance),
                               ball, location);
     }
-    CenterRanking ranking(data, quantized);
-    if (origin != query)
-      ranking.limit_bases(CenterRanking(data, simd::quantize_query(origin)).base_distances);
+    const CenterRanking ranking(data, quantized);
     const RankedCenter group = ranking.get_far_group(location.group);
     const CenterTest test = ranking.make_test(group, {{ball}, 1}, stage);
     if (stage == kCellStage) return test.admits_center(cell);

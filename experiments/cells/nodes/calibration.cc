@@ -100,20 +100,15 @@ void add_stored_probes(const CellIndex& index, const RegionDirections& direction
   if (hits.empty()) return;
   add_hit_probes(photo, hits, 0, probes);
 
-  // A buyer's photo also differs by noise, here for up to half of the squared distance.
-  const Vector noise = draw_unit_vector(generator);
-  const float noise_share = std::uniform_real_distribution<float>(0, 0.5F)(generator);
-  const Column direction =
-      std::sqrt(noise_share) * view_column(noise) +
-      std::sqrt(1 - noise_share) * view_column(directions.draw_direction(generator));
-  const Vector query =
-      move_query(photo, convert_to_vector(direction), photo, get_leading_score(hits[0].score));
+  // Noise in place of a part of this offset would give lower factors than some data needs.
+  const Vector query = move_query(photo, directions.draw_direction(generator), photo,
+                                  get_leading_score(hits[0].score));
   // Other partitions supply a hit as near as before, if the query leaves this one.
   float score = hits[0].score;
   for (const index::Hit& hit : find_other_products(index, query, product_id, kProbeRule, 1))
     score = std::max(score, hit.score);
   if (compute_dot_product(query, photo) > score)
-    probes.first_hits.back().push_back({query, row_index, score, photo});
+    probes.first_hits.back().push_back({query, row_index, score});
 }
 
 // Returns the lowest factor in (0, 1], within 0.004, that `is_admitted` accepts.
@@ -182,7 +177,7 @@ class FactorSelector {
     std::ranges::fill(ball.factors, 1);
     ball.factors[stage] = factor;
     const std::uint32_t node = nodes_by_row_[probe.row_index];
-    if (stage < kNodeStage) return test_stage_(stage, probe.query, probe.origin, ball, node);
+    if (stage < kNodeStage) return test_stage_(stage, probe.query, ball, node);
     const auto test_code = [&](const simd::Int8Vector& code, float min_cosine) {
       const float cosine = simd::compute_cosine(simd::quantize_query(probe.query), code);
       return may_reach_ball(cosine, min_cosine, ball, stage);

@@ -15,7 +15,6 @@ struct Probe {
   Vector query;
   std::uint32_t row_index;  // Of the photo to find.
   float score;              // Of the hit that it must beat.
-  Vector origin = query;    // See StageTest.
 };
 
 // Each list of probes must meet the miss rate by itself.

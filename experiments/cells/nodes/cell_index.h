@@ -7,10 +7,9 @@
 
 namespace kestrel::cells {
 
-// Returns whether `stage` of a search for `query` with only that ball admits a node. If `query` was
-// moved from `origin`, it counts as if the data around it were at least as dense.
-using StageTest = std::function<bool(Stage stage, const Vector& query, const Vector& origin,
-                                     const Ball& ball, std::uint32_t node)>;
+// Returns whether `stage` of a search for `query` with only that ball admits a node.
+using StageTest =
+    std::function<bool(Stage stage, const Vector& query, const Ball& ball, std::uint32_t node)>;
 
 // Const methods are thread-safe.
 class CellIndex {
