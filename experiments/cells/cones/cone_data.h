@@ -1,8 +1,8 @@
 // The arrays of a cone index: groups of k-means cells, whose nodes are sign codes in tiles.
 //
-// A cell's nodes descend by their radius, the distance from the centroid to their farthest photo.
-// So a search that is far from a cell reads only its first tiles. Every radius and cosine is a true
-// bound on the photos, whatever the centroids are, so appending a node needs no training.
+// A cell's nodes are ordered by their distance from the centroid and by the accuracy of their code,
+// so that the nodes of a tile have similar bounds. Every radius and cosine is a true bound on the
+// photos, whatever the centroids are, so appending a node needs no training.
 #pragma once
 
 #include "cells/cones/cell_layout.h"
