@@ -18,9 +18,7 @@ struct CommitMarkerTest : testing::Test, Scenario {
       : Scenario(3, 1,
                  {.replica = {.ordered_marker_feature_level = ordered_marker_feature_level,
                               .consensus = {.quorum_timeout_ms = 60'000}}}) {
-    pb::LogCommand command;
-    command.mutable_open_log();
-    log.propose_command(a, command.SerializeAsString(), [](const auto&) {});
+    open_log();
     scheduler.run_for(1000);
   }
 

@@ -27,6 +27,25 @@ struct Scenario {
     return false;
   }
 
+  // Only an open log writes the commit marker and archives. Does not wait for the commit.
+  void open_log() {
+    pb::LogCommand command;
+    command.mutable_open_log();
+    log.propose_command(log.find_leader(), command.SerializeAsString(), [](const auto&) {});
+  }
+
+  // Repeats the call, as a client does, until the commit marker covers the removal.
+  Status remove_replica(int index) {
+    const auto result = std::make_shared<Status>(absl::AbortedError("no result"));
+    for (int attempt = 0; attempt < 10 && absl::IsAborted(*result); ++attempt) {
+      get_driver(log.find_leader())
+          .remove_member(SimulatedLog::get_name(index),
+                         [=](const Status& status) { *result = status; });
+      scheduler.run_for(100);
+    }
+    return *result;
+  }
+
   void isolate_replica(int index, bool blocks_sending = true, bool blocks_receiving = true) {
     for (int other = 0; other < log.get_machine_count(); ++other) {
       if (blocks_sending) log.network.blocked_links.emplace(index, other);

@@ -294,12 +294,10 @@ TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
 }
 
 TEST(LogScenarioTest, WholeClusterRestartDoesNotWaitForRemovedMember) {
-  Scenario test(5, 1, {.uses_commit_marker = false});
+  Scenario test(5);
+  test.open_log();
   test.log.crash_replica(test.e);
-  Status removal = absl::UnknownError("no result");
-  test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.e),
-                                        [&](const Status& status) { removal = status; });
-  test.scheduler.run_for(100);
+  const Status removal = test.remove_replica(test.e);
   ASSERT_TRUE(removal.ok()) << removal;
   for (const int index : {test.a, test.b, test.c, test.d}) {
     test.log.crash_replica(index);

@@ -18,9 +18,7 @@ void propose_write(Scenario& test, pb::Write write) {
 }
 
 void raise_feature_level(Scenario& test) {
-  pb::LogCommand command;
-  command.mutable_open_log();
-  test.log.propose_command(test.a, command.SerializeAsString(), [](const auto&) {});
+  test.open_log();
   pb::Write write = make_first_manifest_write();
   write.mutable_update_manifest()->mutable_manifest()->set_feature_level(manifest::kFeatureLevel);
   propose_write(test, std::move(write));
@@ -30,19 +28,15 @@ void raise_feature_level(Scenario& test) {
 // Replicas 0 to 2 are the initial voters, and 3 and 4 are spares. Each entry has its own file.
 struct OutdatedPeerTest : testing::Test, Scenario {
   OutdatedPeerTest()
-      : Scenario(3, 1,
-                 {.replica = {.segment_bytes = 1},
-                  .has_outdated_files = true,
-                  .uses_commit_marker = false},
-                 2) {}
+      : Scenario(3, 1, {.replica = {.segment_bytes = 1}, .has_outdated_files = true}, 2) {}
 
   void change_member(int index, bool is_added) {
     ASSERT_TRUE(commit_command());
+    open_log();
     const std::string name = SimulatedLog::get_name(index);
     const auto check_status = [](const Status& status) { EXPECT_TRUE(status.ok()) << status; };
-    replica::Driver& leader = get_driver(log.find_leader());
-    is_added ? leader.add_member(name, name, check_status)
-             : leader.remove_member(name, check_status);
+    is_added ? get_driver(log.find_leader()).add_member(name, name, check_status)
+             : check_status(remove_replica(index));
     scheduler.run_for(1000);
   }
 

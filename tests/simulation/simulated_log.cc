@@ -35,7 +35,7 @@ SimulatedLog::SimulatedLog(Scheduler& scheduler, int member_count, int spare_cou
       scheduler_(scheduler),
       options_(std::move(options)) {
   options_.replica.cluster_id = kClusterId;
-  options_.replica.consensus.uses_commit_marker = options_.uses_commit_marker;
+  options_.replica.consensus.uses_commit_marker = true;
   options_.replica.is_cluster_new = [this] { return get_commit_index() == 0; };
   for (int index = 0; index < member_count; ++index) {
     options_.replica.initial_members.push_back({get_name(index), get_name(index)});

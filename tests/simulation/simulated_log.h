@@ -22,8 +22,6 @@ struct LogOptions {
   std::uint64_t block_entry_count = log::RecordIndex::kMaxBlockEntryCount;
   // If true, a machine's configuration file lacks the spares after it.
   bool has_outdated_files = false;
-  // Only an open log writes the marker, which changes of its voters wait for.
-  bool uses_commit_marker = true;
 };
 
 struct NetworkConditions {

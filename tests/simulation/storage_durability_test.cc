@@ -214,9 +214,7 @@ TEST(ScrubberReadErrorTest, EntryThatNoReplicaCanReadDoesNotBlockAnErasedReplica
   options.settings.log_trim = false;
   Scenario scenario(3, 1, options);
   SimulatedLog& log = scenario.log;
-  pb::LogCommand command;
-  command.mutable_open_log();
-  log.propose_command(scenario.a, command.SerializeAsString(), [](const auto&) {});
+  scenario.open_log();
   log.propose_command(scenario.a, "unreadable", [](const auto&) {});
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(scenario.commit_command());
   for (const int index : {scenario.a, scenario.b}) {

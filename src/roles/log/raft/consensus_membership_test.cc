@@ -796,6 +796,20 @@ TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasWaitsForTheStoreOrAnOperator) 
   }
 }
 
+TEST_F(MarkerRecoveryTest, RestartAfterAReplacementAndALongStopWaitsOnlyForTheStore) {
+  start_cluster("abc");
+  add_replicas("d");
+  remove_replicas("c");
+  stop_replicas("abcd");
+  run_for(100);
+  time_ms += 86'400'000;
+  set_store_access("abd", false);
+  start_replicas("abd");
+  EXPECT_FALSE(commits_command());
+  set_store_access("abd", true);
+  EXPECT_TRUE(commits_command());
+}
+
 TEST_F(MarkerRecoveryTest, RestartOfAMinorityNeedsNoStore) {
   start_cluster("abc");
   set_store_access("abc", false);
