@@ -55,7 +55,8 @@ opened in 16 to 18 s instead of 2 to 4: it now runs about 2,500 searches on four
 
 ## Two wrong calibrations
 
-The figures above precede both fixes.
+The figures above precede both fixes, which cost about half of the gain. With them, the hot effort on `dense-750m` is 0.83. A search without a match takes 469,000 distances (hot) and 1.9M (cold),
+about half of 0.4.0's, and one with a match 17,000 and 151,000. [The docs](../docs/index-performance.md#cost-check) have the final check. The planted matches and the other classes were not measured again.
 
 **Gaps between clusters.** The recall suite passed on 16 corpora of 500,000 rows, whose partitions mostly keep the full rule. With 1.5M rows of `backgrounds` in one partition,
 the hot tier missed 3.6% of the best matches in a cluster, and 4.2% in one process. The backgrounds differ along directions of low variance, so the differences between regions
