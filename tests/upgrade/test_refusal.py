@@ -54,3 +54,27 @@ def test_new_cluster_refuses_an_old_gateway_everywhere_and_reports_it(start_clus
         connect_to_node(cluster.nodes["log-0"], tls_directory, "gateway-1", FEATURE_LEVEL + 2)
     cluster.start_nodes("gateway-1")
     cluster.run_cli("node", "wait", "gateway-1")
+
+
+def test_refused_replica_without_a_heartbeat_is_shown_as_refused(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    cluster.kill_nodes("log-2")
+    cluster.wait_until_ready()
+
+    def is_refused_by(name):
+        tls_directory = cluster.directory / "tls"
+        with connect_to_node(cluster.nodes[name], tls_directory, "log-2", None) as connection:
+            call_code = call_method(connection, "log.Confirm")
+        log_text = cluster.get_log_path(name).read_text()
+        return call_code == FAILED_PRECONDITION and "log-2 is refused" in log_text
+
+    def is_shown_as_refused():
+        nodes = json.loads(cluster.run_cli("status", "--json"))["cluster"]["nodes"]
+        return any(node["name"] == "log-2" and node["is_refused"] for node in nodes)
+
+    assert not is_shown_as_refused()
+    wait_until(lambda: all(map(is_refused_by, ("log-0", "log-1"))), "refusal by both peers")
+    assert is_shown_as_refused()
+    cluster.start_nodes("log-2")
+    cluster.run_cli("node", "wait", "log-2")
+    assert not is_shown_as_refused()

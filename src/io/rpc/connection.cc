@@ -114,6 +114,7 @@ void Connection::handle_established() {
   const AccessPolicy& policy = credentials_->policy;
   peer_ = read_principal(*SSL_get0_peer_certificate(stream_.get_session()));
   peer_.feature_level = get_agreed_feature_level(*stream_.get_session());
+  credentials_->record_handshake(peer_);
   const auto default_role = policy.default_roles.find(peer_.name);
   if (peer_.role.empty() && default_role != policy.default_roles.end()) {
     peer_.role = default_role->second;

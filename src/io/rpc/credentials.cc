@@ -166,6 +166,17 @@ void SecurityContext::raise_min_peer_level(std::uint32_t level) {
   }
 }
 
+void SecurityContext::record_handshake(const Principal& peer) {
+  const MutexLock lock(mutex_);
+  levels_by_name_[peer.name] = peer.feature_level;
+}
+
+bool SecurityContext::is_peer_outdated(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  const auto entry = levels_by_name_.find(name);
+  return entry != levels_by_name_.end() && entry->second < min_peer_level;
+}
+
 Status set_identity(const Identity& identity, asio::ssl::context& context) {
   ASSIGN_OR_RETURN(const Key key, parse_private_key(identity.private_key_pem));
   boost::system::error_code error;

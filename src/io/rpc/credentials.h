@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "base/version.h"
 #include "io/rpc/revocation_list.h"
@@ -74,6 +75,14 @@ struct SecurityContext {
 
   // Never lowers it. Open connections check it on their next call.
   void raise_min_peer_level(std::uint32_t level);
+
+  void record_handshake(const Principal& peer);
+  // True if the last handshake with the peer `name` agreed on a level below min_peer_level.
+  bool is_peer_outdated(const std::string& name) const;
+
+ private:
+  mutable Mutex mutex_;
+  std::map<std::string, std::uint32_t> levels_by_name_ ABSL_GUARDED_BY(mutex_);
 };
 using Credentials = std::shared_ptr<SecurityContext>;
 

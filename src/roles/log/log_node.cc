@@ -84,8 +84,8 @@ class RunningLogNode final : public LogNode {
     ASSIGN_OR_RETURN(replica_, replica::Replica::open(std::move(options), replica_loop_, *server_,
                                                       state_machine_));
     const RecordReader reader(state_machine_.get_index(), *replica_, archive_);
-    leader_service_.emplace(*server_, replica_loop_, context_.node.name, *replica_, state_machine_,
-                            reader, *context_.store);
+    leader_service_.emplace(*server_, context_.credentials, replica_loop_, context_.node.name,
+                            *replica_, state_machine_, reader, *context_.store);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
     server_->add_interceptor(log_methods::kDescribe, [this](const auto&, const auto& request) {
       if (request.is_waiting()) replica_->report_waiting_client();

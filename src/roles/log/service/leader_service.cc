@@ -46,10 +46,12 @@ replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMe
 
 }  // namespace
 
-LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
+LeaderService::LeaderService(rpc::Server& server, rpc::Credentials credentials,
+                             rpc::EventLoop& replica_loop, std::string name,
                              replica::Replica& replica, const LogStateMachine& state_machine,
                              RecordReader reader, store::ObjectStore& store)
     : name_(std::move(name)),
+      credentials_(std::move(credentials)),
       replica_loop_(replica_loop),
       replica_(replica),
       state_machine_(state_machine),
@@ -356,6 +358,10 @@ pb::ClusterStatus LeaderService::collect_cluster_status(const LogState& state) {
   status.set_withheld_time_ms(replica_.get_status().withheld_time_ms);
   *status.mutable_members() = description.members();
   nodes_.fill_status(description.term(), Clock::now(), status);
+  // An older replica whose disk holds the raised level refuses its peers, and sends no heartbeat.
+  for (const pb::LogMember& member : description.members()) {
+    if (credentials_->is_peer_outdated(member.name())) mark_replica_refused(member, status);
+  }
   status.set_supported_feature_level(find_supported_feature_level(status, *state.manifest));
   return status;
 }

@@ -16,8 +16,8 @@ namespace kestrel::log {
 // The methods that need the leader, and those that find or restore one.
 class LeaderService {
  public:
-  LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
-                replica::Replica& replica, const LogStateMachine& state_machine,
+  LeaderService(rpc::Server& server, rpc::Credentials credentials, rpc::EventLoop& replica_loop,
+                std::string name, replica::Replica& replica, const LogStateMachine& state_machine,
                 RecordReader reader, store::ObjectStore& store);
 
  private:
@@ -50,6 +50,7 @@ class LeaderService {
   pb::ReplicaDescription describe_replica() const;
 
   const std::string name_;
+  const rpc::Credentials credentials_;
   rpc::EventLoop& replica_loop_;
   replica::Replica& replica_;
   const LogStateMachine& state_machine_;

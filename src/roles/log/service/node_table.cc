@@ -1,5 +1,7 @@
 #include "roles/log/service/node_table.h"
 
+#include "base/version.h"
+#include "cluster/manifest/layout.h"
 #include "cluster/summary/cluster_summary.h"
 
 namespace kestrel::log {
@@ -28,6 +30,18 @@ void mark_unreachable_nodes(pb::ClusterStatus& status) {
     node.set_is_ready(false);
     for (pb::SegmentStatus& segment : *node.mutable_segments()) segment.set_is_ready(false);
   }
+}
+
+void mark_replica_refused(const pb::LogMember& member, pb::ClusterStatus& status) {
+  const auto is_member = [&](const pb::NodeStatus& node) { return node.name() == member.name(); };
+  if (std::ranges::any_of(status.refused_nodes(), is_member)) return;
+  manifest::erase_matching(*status.mutable_nodes(), is_member);
+  pb::NodeStatus& node = *status.add_refused_nodes();
+  node.set_name(member.name());
+  node.set_role("log");
+  node.set_address(member.address());
+  node.set_version(fmt::format("<{}", get_version()));
+  node.set_is_refused(true);
 }
 
 // Heartbeats from an earlier term would make nodes look silent that reported to another leader.

@@ -12,6 +12,9 @@ namespace kestrel::log {
 // Makes the search nodes that no ready gateway reaches not ready. Their own connections may work.
 void mark_unreachable_nodes(pb::ClusterStatus& status);
 
+// Lists `member` in status.refused_nodes, in place of a heartbeat that its earlier process sent.
+void mark_replica_refused(const pb::LogMember& member, pb::ClusterStatus& status);
+
 // The latest heartbeat of each node during one term of leadership. Thread-safe.
 class NodeTable {
  public:
