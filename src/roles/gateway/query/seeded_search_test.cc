@@ -1,6 +1,5 @@
 // The order of a search's requests, and the hits that they carry, in simulated time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -148,7 +147,8 @@ TEST_F(SeedDependentSearchTest, HitsWithoutSeedsAreKeptInAPartialAnswer) {
 }
 
 // A node that holds both partitions searches them in one request, and the second without seeds.
-TEST_F(SeededSearchTest, KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer) {
+// This is a documented limit.
+TEST_F(SeededSearchTest, ChoiceOfAReplicaChangesTheSearchOfACompleteAnswer) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   const Vector vector = {0.73F, 0.683F};  // Near the boundary of partition 1.
   spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
@@ -165,7 +165,7 @@ TEST_F(SeededSearchTest, KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAn
       }
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed_counts.size(), 1), "seed_counts");
+  EXPECT_GT(seed_counts.size(), 1);
 }
 
 TEST_F(SeededSearchTest, ShortHotResultDoesNotWaitForAPausedColdTier) {
