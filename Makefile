@@ -122,7 +122,7 @@ test-python-timed: build test-tools
 test-simulation: test-seeds test-mutants
 
 test-seeds: build-all
-	$(STAGE) sh -ec 'for simulation in log membership deletion cluster; do \
+	$(STAGE) sh -ec 'for simulation in log membership replacement deletion cluster; do \
 	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done'
 
 test-mutants: build-all

@@ -1,6 +1,8 @@
 // The size of the lists of products that a late deletion of a merchant keeps at feature level 3.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include <algorithm>
 
 #include "roles/log/state/level_3_rules.h"
@@ -74,6 +76,12 @@ std::vector<std::size_t> measure_snapshot_blocks() {
 
 TEST(KeptProductsTest, SnapshotBlocksStaySmall) {
   EXPECT_LT(std::ranges::max(measure_snapshot_blocks()), 36'000'000);
+}
+
+// A documented limit of the records that release 0.4.0 wrote.
+TEST(KeptProductsTest, KeptProductsStayInMemory) {
+  const std::vector<std::size_t> sizes = measure_snapshot_blocks();
+  EXPECT_GE(std::reduce(sizes.begin(), sizes.end()), 40'000'000);
 }
 
 }  // namespace
