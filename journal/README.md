@@ -38,6 +38,8 @@ are single runs on a loaded machine, and show only large effects.
 - [recall-suite](recall-suite.md): Measuring recall on many data shapes
 - [recall-monitor](recall-monitor.md): Recall that a cluster measures itself
 - [cell-design](cell-design.md): Cells with short codes and true bounds
+- [best-match-radius](best-match-radius.md): The radius of the search for the best match
+- [best-match-round](best-match-round.md): One round for the best match
 
 ## Serving
 
@@ -295,3 +297,6 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [partial-lookups-and-listening](partial-lookups-and-listening.md): Partial name lookups, and the addresses on which a node listens
 - [recovery-waits-for-marker](recovery-waits-for-marker.md): Removed replicas formed a second log during a store outage
 - [s3-signed-host](s3-signed-host.md): The signed host differed from the one that a proxy passed on
+- [builds-in-an-outdated-copy](builds-in-an-outdated-copy.md): Builds and imports committed files of an outdated copy
+- [unreadable-log-entry](unreadable-log-entry.md): An entry that no replica could read blocked new replicas and trimming
+- [withheld-clock-step](withheld-clock-step.md): A forward step of the majority's clocks could not be undone
