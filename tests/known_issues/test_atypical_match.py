@@ -1,0 +1,38 @@
+"""A best match that resembles no other product, for a query near a tight cluster of lookalikes."""
+
+import numpy as np
+
+from bench.recall.corpus import Corpus, normalize_vectors
+from bench.recall.shapes import sample_directions
+from bench.recall.suite import import_rows, wait_until_indexed
+from tests.harness.images import get_hit_ids
+from tests.known_issues.expectation import check_promise, known_issue
+from tests.known_issues.test_later_hits_beside_a_near_match import make_photos
+
+CLUSTER_COUNT = 20
+CLUSTER_ROW_COUNT = 500
+QUERY_COUNT = 500
+
+
+@known_issue(reason="the walk ends in the cluster, and few edges lead to an isolated product")
+def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
+    random = np.random.default_rng(1)
+    photos, _ = make_photos(random)
+    centers = photos[-CLUSTER_COUNT:]
+    offsets = 0.4 * sample_directions(random, CLUSTER_COUNT * CLUSTER_ROW_COUNT)
+    lookalikes = normalize_vectors(np.repeat(centers, CLUSTER_ROW_COUNT, 0) + offsets)
+    atypical = sample_directions(random, QUERY_COUNT)
+    rows = np.vstack([photos, lookalikes, atypical])
+    near_centers = centers[random.integers(CLUSTER_COUNT, size=QUERY_COUNT)]
+    queries = normalize_vectors(atypical + 0.9 * near_centers)
+
+    cluster.gateway.change_visibility([1], mode="public")
+    ids = np.arange(len(rows), dtype=np.uint64)
+    import_rows(cluster, Corpus(rows, queries, ids, ids, np.ones_like(ids)), len(rows), 1)
+    wait_until_indexed(cluster, 1, "hot")
+    miss_count = 0
+    for query in queries:
+        scores = rows @ query
+        answer = cluster.gateway.search_until_complete(query.tolist(), timeout_ms=3000)
+        miss_count += scores[get_hit_ids(answer)].max() < scores.max() - 1e-4
+    check_promise(miss_count < 0.01 * QUERY_COUNT, f"{miss_count=} of {QUERY_COUNT} queries")
