@@ -35,4 +35,6 @@ def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
         scores = rows @ query
         answer = cluster.gateway.search_until_complete(query.tolist(), timeout_ms=3000)
         miss_count += scores[get_hit_ids(answer)].max() < scores.max() - 1e-4
-    check_promise(miss_count < 0.01 * QUERY_COUNT, f"{miss_count=} of {QUERY_COUNT} queries")
+    check_promise(
+        miss_count < 0.01 * QUERY_COUNT, f"miss_count={miss_count} of {QUERY_COUNT} queries"
+    )
