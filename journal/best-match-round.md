@@ -55,14 +55,17 @@ The round alone saves a sixth of the CPU here, all of it with `tiers=all`. With 
 its best hit, and now walks twice. The calibrated route saves 0.4 / 0.7 partitions, and no CPU time that these runs can resolve. Both should gain more
 with many partitions, which was not measured. The radius gains the most.
 
+Two later corrections of the indexes cost some of that again. On a third machine, keeping the later hits gave 3,514, 3,687 and 3,254 us. Planting matches
+across gaps, together with the larger allowance below, gave 3,828, 3,812 and 3,797 us, and lowered the saturated rate to between 5,800 and 6,200.
+
 ## What failed
 
 - **Only rows above the best score, under a merchant cap.** [W4](w4-small-limit-misses-match.md)'s test failed: a capped search keeps a limit below 10, and its
   later hits had relied on the wide search. Such a search asks for both goals in its match round.
 - **An allowance of 8 times what the hit rounds had left.** The mixed peak had 0.6% to 0.7% of partial answers, and 4.5% to 7.4% for restricted buyers. Its random
   vectors use the idle capacity, so every ordinary round must fit its allowance. The factor is now 64. To keep random vectors out, it is 0 if either tier's hit
-  rounds used up theirs.
-- **16,000 searches/s.** The cores saturate at 9,400 to 10,000, at four times the CPU of 0.3.0. Over 60% of a hot node's profile is the graph walk, which takes nine times the
+  rounds used up theirs. That lowered the partial hot answers from between 0.6% and 0.9% to between 0.2% and 0.3%, which still fails the limit of 0.1%.
+- **16,000 searches/s.** With the fourth row, the cores saturated at 9,400 to 10,000, at four times the CPU of 0.3.0. Over 60% of a hot node's profile is the graph walk, which takes nine times the
   distances of 0.3.0, and no function of the rounds exceeds 1.2% of a gateway's. A cheaper wide search in the indexes is what remains.
 
 ## Tests
