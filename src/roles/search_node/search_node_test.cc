@@ -96,8 +96,11 @@ TEST_P(BothTiersTest, SearchesForTheGoalOfTheRequest) {
   search.set_goal(pb::SEARCH_GOAL_BEST_MATCH);
   search.set_best_score(without_goal.images(1).score());
   const pb::ReadResponse response = read_completely(request);
-  ASSERT_EQ(response.images_size(), 1);
+  ASSERT_GE(response.images_size(), 1);
   EXPECT_EQ(response.images(0).image_id(), without_goal.images(0).image_id());
+  // Besides better rows, it returns only those that are nearly as good as best_score.
+  search.set_best_score((without_goal.images(0).score() + 0.99F) / 2);
+  EXPECT_EQ(read_completely(request).images_size(), 1);
 }
 
 TEST_P(BothTiersTest, ReadsMasksListingsAndRulesAtExactlyReadPosition) {
