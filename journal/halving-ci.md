@@ -33,6 +33,11 @@ The 1,491 unit tests pass in the ASan unity build, and take 65 core-minutes. Wit
 580 core-minutes. That is 18 minutes on 32 cores that are never idle, and tests with time bounds need
 idle cores. The extrapolated duration is therefore 22 to 25 minutes, which misses the limit of 20.
 
+A first whole run, from a cold cache on 20 of 32 cores beside other work, took 18 minutes for the builds, linters and simulations (15,200 core-seconds),
+9 for the Python tests without time bounds and 7 for the others. Its unit tests were interrupted. TSan's took two to three times their scaled estimates: starting the longest first runs
+many tests with several threads at once, and some passed 450 s. CTest's timeout, which only ends a hung test, therefore rose from 600 to 1,500 s.
+The new `SearchWorkTest` has one thread and takes 30 s in the release build, so it runs under ASan but not TSan.
+
 ## What clang-tidy sees in a unit
 
 The sources become included files, so `HeaderFilterRegex` had to match `*.cc`; without that, every
