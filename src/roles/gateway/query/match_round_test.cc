@@ -253,7 +253,7 @@ TEST_F(MatchRoundTest, OnlyALargeTierFollowsTheCalibratedRatio) {
   EXPECT_THAT(list_partitions(kLargeRowCount, 0.6F), ElementsAre(0, kNeighborIndex));
 }
 
-TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsOfATierExceededTheirs) {
+TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsOfATierShowAFarQuery) {
   constexpr std::uint64_t kAllowance = AllowanceEstimator::kInitialAllowance;
   const auto sum_allowances = [&](Tier tier) {
     std::uint64_t sum = 0;
@@ -261,10 +261,13 @@ TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsOfATierExceededTheirs
       sum += request.work_allowance();
     return sum;
   };
-  run_search();
+  const auto run_with_hot_work = [&](std::uint64_t work) {
+    for (const int index : {0, 1}) nodes[fmt::format("hot-{}", index)].spent_work = work;
+    run_search();
+  };
+  run_with_hot_work(2 * kAllowance);
   for (const Tier tier : kTiers) EXPECT_GE(sum_allowances(tier), 63 * kAllowance);
-  for (const int index : {0, 1}) nodes[fmt::format("hot-{}", index)].spent_work = kAllowance + 1;
-  run_search();
+  run_with_hot_work(5 * kAllowance);
   for (const Tier tier : kTiers) {
     EXPECT_FALSE(list_match_requests(tier).empty());
     EXPECT_EQ(sum_allowances(tier), 0);

@@ -89,9 +89,8 @@ MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
   return {MatchPhase::kFinal, std::max(own.best_score, other.best_score)};
 }
 
-// Hit rounds that use up their allowance, in either tier, show a query that is far from all rows.
 std::uint64_t compute_match_allowance(const HitRoundsResult& own, const HitRoundsResult& other) {
-  return other.unused_allowance == 0 ? 0 : kMatchAllowanceFactor * own.unused_allowance;
+  return own.is_far_query || other.is_far_query ? 0 : kMatchAllowanceFactor * own.allowance;
 }
 
 }  // namespace kestrel::query

@@ -58,7 +58,8 @@ struct HitRoundsResult {
   State state = State::kCovered;
   float best_score = -HUGE_VALF;
   bool needs_match_round = false;  // From this best_score, and so possibly from a higher one.
-  std::uint64_t unused_allowance = UINT64_MAX;  // In index::WorkUnits.
+  std::uint64_t allowance = 0;     // In index::WorkUnits.
+  bool is_far_query = false;       // They cost as much as for a query that is far from all rows.
 };
 
 enum class MatchPhase : std::uint8_t {

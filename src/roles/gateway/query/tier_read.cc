@@ -18,6 +18,9 @@ constexpr std::size_t kMaxRoutedPartitionCount = 32;
 constexpr std::size_t kMaxNarrowPartitionCount = 8;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
+// The hit rounds of a filtered search can exceed their allowance, but not by this factor.
+constexpr std::uint64_t kFarQueryWorkFactor = 4;
+
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
 void move_images(MergedHits& source, MergedHits& destination) {
@@ -264,9 +267,9 @@ void TierRead::finish_hit_rounds(Clock::time_point now) {
   const bool is_covered = get_outcome().status == RangeStatus::kCovered;
   hit_rounds_.state = is_covered ? State::kCovered : State::kIncomplete;
   hit_rounds_work_ = spent_work_;
-  hit_rounds_.unused_allowance = get_outcome().failure == Failure::kWorkLimit
-                                     ? 0
-                                     : work_allowance_ - std::min(work_allowance_, spent_work_);
+  hit_rounds_.allowance = work_allowance_;
+  hit_rounds_.is_far_query = get_outcome().failure == Failure::kWorkLimit ||
+                             spent_work_ > kFarQueryWorkFactor * work_allowance_;
   first_round_deadline_ = Deadline::max();
   if (!spec_.request.has_search()) return;
   if (!hits_.images.empty()) hit_rounds_.best_score = hits_.images.front().score;
