@@ -300,3 +300,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [builds-in-an-outdated-copy](builds-in-an-outdated-copy.md): Builds and imports committed files of an outdated copy
 - [unreadable-log-entry](unreadable-log-entry.md): An entry that no replica could read blocked new replicas and trimming
 - [withheld-clock-step](withheld-clock-step.md): A forward step of the majority's clocks could not be undone
+- [new-log-does-not-recover](new-log-does-not-recover.md): A new log did not recover in one simulated run
