@@ -72,3 +72,9 @@ across gaps, together with the larger allowance below, gave 3,828, 3,812 and 3,7
 
 `MatchRoundTest`, `RouterTest.MatchRouteReachesTheGarmentOnAnotherBackground` and `BothTiersTest.SearchesForTheGoalOfTheRequest`.
 `ExactSearchTest.FailuresCauseNoThirdRequestAndNoHitFromAMissingRange` now counts the requests of the hit rounds and of each match round separately.
+
+## The match round's allowance after expensive hit rounds
+
+Hit rounds that slightly exceeded their allowance left the match round none. With a full allowance up to four times that work, the mixed peak at 48M images passed
+one of three runs. The others failed only the completeness of small classes: 0.9947 for restricted buyers, and in the worse run four classes, down to 0.974 for `limit` 100.
+Before the change, about 2% of restricted buyers' answers were partial. It was measured together with the wider cheap walks, not alone.
