@@ -1,5 +1,6 @@
 """Takes a corpus through a cluster's life cycle, and measures every query class at each stage."""
 
+import time
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -52,8 +53,8 @@ class Measurement:
 
 def read_search_cpu_us(cluster: Cluster) -> float:
     pids = [node.pid for node in cluster.nodes.values() if node.role in ("hot", "cold")]
-    paths = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/schedstat")]
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1000
+    # The ID that clock_getcpuclockid returns. Unlike a list of threads, it includes those that end.
+    return sum(time.clock_gettime_ns((~pid << 3) | 2) for pid in pids if pid is not None) / 1000
 
 
 def write_in_batches(write_batch: Callable[[list[int]], int], ids: list[int]) -> None:
