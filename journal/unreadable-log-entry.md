@@ -28,4 +28,4 @@ Readable records between two corrupt entries of one block cannot be derived, and
 `TrimmingWaitsForTheRecordOfACorruptFirstEntry` and `test_unreadable_log_entry.py`.
 
 **Open.** The last check of `test_unarchived_entry_is_given_up_only_by_an_operator`, a gap of exactly one record on every replica, timed out in three of five runs.
-The cause is unknown. That check alone is now an expected failure (K44).
+The cause is unknown. The test is unchanged, and still fails in those runs (K44).

@@ -70,13 +70,10 @@ def test_unarchived_entry_is_given_up_only_by_an_operator(start_cluster):
     cluster.wait_for_nodes({"log-2"})
     assert any(path.with_suffix(".damaged").exists() for path in paths)
     # Only that record is lost, and no other record of its block.
-    try:
-        wait_until(
-            lambda: all(
-                count == FIRST_RECORD_POSITION_COUNT
-                for count in get_log_metrics(cluster, "log_missing_positions")
-            ),
-            "a gap of one record",
-        )
-    except AssertionError:
-        pytest.xfail("K44: in about half of the runs, the replicas do not report that gap")
+    wait_until(
+        lambda: all(
+            count == FIRST_RECORD_POSITION_COUNT
+            for count in get_log_metrics(cluster, "log_missing_positions")
+        ),
+        "a gap of one record",
+    )
