@@ -19,6 +19,7 @@ class CappedSearch {
     for (SearchTarget& target : targets_) {
       target.status = {};
       target.sufficient_best_score = -std::numeric_limits<float>::infinity();
+      target.is_proved = true;
     }
     MerchantFilter others = *query_.visibility;
     SearchQuery query = query_;
@@ -63,6 +64,7 @@ class CappedSearch {
                       [this](WorkUnits work) { declare_work(query_, work); });
     query.budget = &budget;
     std::vector<SearchTarget> targets(targets_.begin(), targets_.end());
+    for (SearchTarget& target : targets) target.is_proved = false;
     const SearchStatistics statistics = search_function_(query, targets, hits);
     statistics_.distance_count += statistics.distance_count;
     statistics_.page_read_count += statistics.page_read_count;
@@ -76,6 +78,8 @@ class CappedSearch {
       target.status.Update(targets[index].status);
       target.sufficient_best_score =
           std::max(target.sufficient_best_score, targets[index].sufficient_best_score);
+      target.is_proved &= targets[index].is_proved;
+      target.base_distances = targets[index].base_distances;
     }
     return budget.get_status() != interruption;
   }

@@ -1,6 +1,7 @@
 // The inputs and outputs of a search, common to both tiers.
 #pragma once
 
+#include <array>
 #include <limits>
 #include <span>
 
@@ -31,13 +32,25 @@ enum class SearchGoal : std::uint8_t {
   // Seeks a row above HitCollector::get_best_score(). It also adds the rows nearly as good that it
   // meets, which the caller may already have, but does not search for those.
   kBestMatch,
+  // Like kBestMatch, but stops only where a true bound excludes a row above the best score.
+  kExactFirstHit,
+  // Finds every row that can enter the result. Like kExactFirstHit, it is fastest if the collector
+  // has the hits of a kHits search, but it needs none.
+  kExactHits,
 };
+
+// The squared distances from a query to the near centroids of its own partition, one for groups of
+// cells and one for cells. Other partitions measure the gaps of their centroids from these.
+using BaseDistances = std::array<float, 2>;
+inline constexpr BaseDistances kNoBaseDistances = {std::numeric_limits<float>::infinity(),
+                                                   std::numeric_limits<float>::infinity()};
 
 // Borrows its spans, `visibility` and `budget` for the duration of the search.
 struct SearchQuery {
   Vector vector;  // Unit length.
   ReadView view;
   SearchGoal goal = SearchGoal::kHitsAndBestMatch;
+  BaseDistances max_base_distances = kNoBaseDistances;  // See SearchTarget::base_distances.
   std::uint32_t limit = 10;
   bool group_by_product = true;
   const MerchantFilter* visibility = nullptr;  // Required.

@@ -72,6 +72,11 @@ struct SearchTarget {
   // Output of a finished SearchGoal::kHits: if the best hit of all indexes has at least this score,
   // this index needs no SearchGoal::kBestMatch. It is -infinity after an exact scan.
   float sufficient_best_score = std::numeric_limits<float>::infinity();
+  // Output of a finished search with any goal: this index has no row that passes the filters and
+  // scores above HitCollector::get_best_score(). With SearchGoal::kExactHits, it has none that the
+  // result lacks. An exact goal without this flag counts as unfinished.
+  bool is_proved = false;
+  BaseDistances base_distances = kNoBaseDistances;  // Output, if the search ranked its centroids.
 };
 
 // Searches indexes of one tier, given in ascending routing_gap, and blocks until it is done. The

@@ -55,6 +55,10 @@ index::SearchGoal convert_goal(pb::SearchGoal goal) {
       return index::SearchGoal::kHits;
     case pb::SEARCH_GOAL_BEST_MATCH:
       return index::SearchGoal::kBestMatch;
+    case pb::SEARCH_GOAL_EXACT_FIRST_HIT:
+      return index::SearchGoal::kExactFirstHit;
+    case pb::SEARCH_GOAL_EXACT_HITS:
+      return index::SearchGoal::kExactHits;
     default:
       return index::SearchGoal::kHitsAndBestMatch;
   }
@@ -74,6 +78,8 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
   if (search.effort() > 0) query.effort = search.effort();
   query.is_exhaustive = search.is_exhaustive();
   query.goal = convert_goal(search.goal());
+  if (std::cmp_equal(search.max_base_distances_size(), query.max_base_distances.size()))
+    std::ranges::copy(search.max_base_distances(), query.max_base_distances.begin());
   return query;
 }
 
@@ -93,6 +99,10 @@ class ReadExecution {
 
   void search_targets(const pb::ReadRequest& request, const SegmentTable& table,
                       index::WorkBudget& budget) {
+    // A segment without an index has no rows.
+    response_.mutable_proved_flags()->Resize(request.targets_size(), true);
+    for (const ReadableTarget& target : targets_)
+      response_.set_proved_flags(target.target_index, false);
     if (targets_.empty()) return;
     const pb::SearchOperation& search = request.search();
     index::SearchQuery query = make_query(search);
@@ -227,6 +237,11 @@ class ReadExecution {
         traits_.search_indexes, query, {search_targets.data(), search_targets.size()}, hits);
     for (std::size_t index = 0; index < targets.size(); ++index) {
       record_status(targets[index], search_targets[index].status);
+      response_.set_proved_flags(targets[index].target_index, search_targets[index].is_proved);
+      if (const index::BaseDistances& distances = search_targets[index].base_distances;
+          targets[index].target_index == 0 && distances != index::kNoBaseDistances) {
+        response_.mutable_base_distances()->Assign(distances.begin(), distances.end());
+      }
       if (query.goal != index::SearchGoal::kHits) continue;
       response_.set_sufficient_best_scores(targets[index].target_index,
                                            search_targets[index].sufficient_best_score);
