@@ -27,5 +27,16 @@ Readable records between two corrupt entries of one block cannot be derived, and
 **Tests.** `UnreadableEntryTest`, `EntryThatNoReplicaCanReadDoesNotBlockAnErasedReplica`, `TrimmingPassesACorruptFirstEntryAfterALostChunk`,
 `TrimmingWaitsForTheRecordOfACorruptFirstEntry` and `test_unreadable_log_entry.py`.
 
-**Open.** The last check of `test_unarchived_entry_is_given_up_only_by_an_operator`, a gap of exactly one record on every replica, timed out in three of five runs.
-The cause is unknown. The test is unchanged, and still fails in those runs (K44).
+## An entry without a record needed an operator
+
+The last check of `test_unarchived_entry_is_given_up_only_by_an_operator`, a gap of exactly one record on every replica, timed out in three of five runs.
+The first guess was a loss of further records. The failing runs had no gap at all. Two controllers had each proposed a first manifest, so
+entries 3 and 4 both had 974 bytes, and entry 4 had been rejected. The test corrupted the largest entry, and a tie chose entry 4.
+
+That showed two faults.
+
+- The log could not read a block past such an entry, and asked an operator to accept a loss, although its index lists the entry as one without a record.
+  The reader now omits it, so the block is served and archived, and the entry is abandoned without an operator (`UnreadableEntryOfARejectedCommandNeedsNoOperator`).
+- The test now finds the accepted manifest by its content. Its checks are unchanged.
+
+The index does not list entries without a command, such as a leader's first. One of those within a block still needs the operator, and loses nothing.

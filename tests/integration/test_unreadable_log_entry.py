@@ -1,5 +1,6 @@
 """One old entry is corrupt on every log replica, and one of them is erased."""
 
+import hashlib
 import shutil
 
 import pytest
@@ -19,17 +20,10 @@ from tests.integration.test_log_retention import (
 FIRST_RECORD_POSITION_COUNT = 100_000_000_001
 
 
-def corrupt_largest_entry_but_the_last(path):
-    """That is the first manifest. A start verifies only the last entry of an old segment."""
+def corrupt_first_manifest(path, admin_key):
+    """Only a manifest holds the key's hash. A rejected one of another controller may follow it."""
     data = bytearray(path.read_bytes())
-    frames = []
-    offset = 0
-    while offset < len(data):
-        size = int.from_bytes(data[offset + 24 : offset + 32], "little")
-        frames.append((size, offset))
-        offset += 32 + size
-    _, offset = max(frames[:-1])
-    data[offset + 32] ^= 1
+    data[data.index(hashlib.sha256(admin_key.encode()).digest())] ^= 1
     path.write_bytes(data)
 
 
@@ -39,7 +33,7 @@ def corrupt_entry_and_erase_replica(cluster, is_archive_lost=False):
     cluster.kill_nodes("log-0", "log-1", "log-2")
     paths = [list_log_files(cluster, name, "*.log")[0] for name in ("log-0", "log-1", "log-2")]
     for path in paths:
-        corrupt_largest_entry_but_the_last(path)
+        corrupt_first_manifest(path, cluster.admin_key)
     if is_archive_lost:
         shutil.rmtree(get_chunk_directory(cluster))
     cluster.start_nodes("log-0", "log-1", "log-2")

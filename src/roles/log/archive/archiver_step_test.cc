@@ -382,6 +382,19 @@ TEST_F(UnreadableEntryTest, UnarchivedEntryNeedsAnOperatorAndLosesOnlyItsOwnReco
   EXPECT_THAT(log.archive.list_gaps(40), testing::ElementsAre(ChunkRange{26, 23}));
 }
 
+TEST_F(ArchiverStepTest, UnreadableEntryOfARejectedCommandNeedsNoOperator) {
+  log.restart_archiver(/*should_trim=*/false);
+  log.apply_write(make_first_manifest_write());
+  log.unreadable_index = log.status.applied_index;
+  log.status.unreadable_entry = {.index = log.unreadable_index, .is_lost_on_every_voter = true};
+  log.upload_images(200, 18);
+  EXPECT_EQ(log.read_image_id(3).value_or(0), 200);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.status.first_index, log.unreadable_index + 1);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_THAT(log.archive.list_gaps(40), testing::IsEmpty());
+}
+
 // The second block begins with a restored record whose time is later than its entry's. The
 // parameter is true if a release before 0.4.0 indexed that block.
 class RestoredTimeTest : public ArchiverStepTest, public testing::WithParamInterface<bool> {

@@ -16,7 +16,12 @@ void erase_records_through(LogPosition position, std::vector<pb::Record>& record
 Status RecordReader::append_entries(const pb::IndexBlock& block, replica::EntryIndex index,
                                     std::vector<replica::CommittedEntry>& entries) const {
   while (index <= block.last_entry_index()) {
-    ASSIGN_OR_RETURN(auto batch, replica_.read_entries(index, block.command_bytes()));
+    auto result = replica_.read_entries(index, block.command_bytes());
+    if (absl::IsDataLoss(result.status()) && is_skipped_entry(block, index)) {
+      ++index;
+      continue;
+    }
+    ASSIGN_OR_RETURN(auto batch, std::move(result));
     if (batch.empty())
       return make_error(StatusCode::kUnavailable, "index={} is not applied", index);
     batch.resize(std::min<std::size_t>(batch.size(), block.last_entry_index() + 1 - index));

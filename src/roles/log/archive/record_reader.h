@@ -39,7 +39,8 @@ class RecordReader {
   // Returns the time to which a restore has advanced the first of `records`, which have their
   // entries' times, or 0 if no archived record shows it.
   Result<TimeMs> find_archived_min_time_ms(std::span<const pb::Record> records) const;
-  // Adds the entries of `block` from `index` on to `entries`, up to the first error.
+  // Adds the entries of `block` from `index` on to `entries`, up to the first error. Omits a
+  // corrupt entry whose command produced no record.
   Status append_entries(const pb::IndexBlock& block, replica::EntryIndex index,
                         std::vector<replica::CommittedEntry>& entries) const;
   Result<std::vector<replica::CommittedEntry>> read_entries(const pb::IndexBlock& block,

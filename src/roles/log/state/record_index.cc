@@ -95,6 +95,11 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
   return record;
 }
 
+bool is_skipped_entry(const pb::IndexBlock& block, replica::EntryIndex entry_index) {
+  return std::ranges::binary_search(block.skipped_entry_offsets(),
+                                    entry_index - block.first_entry_index());
+}
+
 namespace {
 
 RecordCursor get_first_cursor(const pb::IndexBlock& block) {
@@ -113,9 +118,7 @@ std::vector<pb::Record> convert_entries(const pb::IndexBlock& block,
   std::vector<pb::Record> records;
   for (const replica::CommittedEntry& entry : entries) {
     const std::uint64_t entry_offset = entry.index - block.first_entry_index();
-    if (entry.command.empty()) continue;
-    const auto& skipped = block.skipped_entry_offsets();
-    if (std::binary_search(skipped.begin(), skipped.end(), entry_offset)) continue;
+    if (entry.command.empty() || is_skipped_entry(block, entry.index)) continue;
     pb::LogCommand command;
     if (!command.ParseFromString(entry.command)) break;
     if (command.has_write()) {

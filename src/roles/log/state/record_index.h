@@ -29,6 +29,9 @@ std::uint64_t count_positions(const pb::Write& write);
 // Returns the record that `write` becomes after `previous`.
 pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs entry_time_ms);
 
+// Whether the command at `entry_index` produced no record, for example because it was rejected.
+bool is_skipped_entry(const pb::IndexBlock& block, replica::EntryIndex entry_index);
+
 // Derives the records of `entries`, which are all the entries of `block`.
 Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
                                                std::span<const replica::CommittedEntry> entries);
