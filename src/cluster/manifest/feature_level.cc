@@ -37,6 +37,10 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
            write.import_versions().kind() > pb::VERSION_KIND_RULES},
           {"a scan of a merchant", kMerchantScanLevel,
            write.has_scan_page() || write.has_finished_scan()},
+          {"an attribute", kAttributeLevel,
+           write.has_declare_attributes() || write.has_change_product_attributes() ||
+               write.has_change_merchant_attributes() || !write.new_tags().empty() ||
+               !write.upload_images().attributes().empty()},
       },
       feature_level);
 }

@@ -40,6 +40,7 @@ inline constexpr std::uint32_t kKeyRotationLevel = 4;  // An API key may have se
 // A late deletion is judged by image, and scans a merchant's images instead of keeping products.
 inline constexpr std::uint32_t kMerchantScanLevel = 4;
 inline constexpr std::uint32_t kOrderedMarkerLevel = 4;  // Commit markers have ordered keys.
+inline constexpr std::uint32_t kAttributeLevel = 4;      // Attributes and their files exist.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.

@@ -62,7 +62,9 @@ TEST(FeatureLevelTest, EveryNewMessageFieldOfTheManifestHasALevel) {
                          "ImportPlan.overlap", "Manifest.import_overlap",
                          // kPoolSizesLevel
                          "MemoryCapacity.cold_disk", "MemoryCapacity.cold_memory",
-                         "MemoryCapacity.hot_memory"));
+                         "MemoryCapacity.hot_memory",
+                         // kAttributeLevel
+                         "Segment.attribute_file"));
 }
 
 }  // namespace

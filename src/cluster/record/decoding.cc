@@ -32,7 +32,10 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
       return make_changes(RowChange::kDelistProduct, write.delist_products().ids());
     case pb::Write::kRelistProducts:
       return make_changes(RowChange::kRelistProduct, write.relist_products().ids());
+    case pb::Write::kChangeMerchantAttributes:
+    case pb::Write::kChangeProductAttributes:
     case pb::Write::kChangeVisibility:
+    case pb::Write::kDeclareAttributes:
     case pb::Write::kImportVersions:
     case pb::Write::kUpdateManifest:
     case pb::Write::KIND_NOT_SET:

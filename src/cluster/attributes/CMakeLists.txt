@@ -1,0 +1,1 @@
+kestrel_add_library(attributes DEPENDS kestrel_base kestrel_proto_record absl::flat_hash_map)
