@@ -8,7 +8,12 @@
 #include "base/merchant_filter.h"
 #include "base/types.h"
 #include "base/vector.h"
+#include "index/columns/condition.h"
 #include "index/common/work_budget.h"
+
+namespace kestrel::columns {
+class AttributeStore;
+}
 
 namespace kestrel::index {
 
@@ -58,6 +63,7 @@ struct SearchQuery {
   std::span<const MerchantId> merchant_ids;
   std::span<const ProductId> excluded_product_ids;  // Sorted.
   std::span<const CategoryId> category_ids;         // Sorted. Empty means every category.
+  std::span<const columns::Condition> conditions;   // On product attributes. All must hold.
   TimeMs min_uploaded_at_ms = std::numeric_limits<TimeMs>::min();  // Inclusive.
   TimeMs max_uploaded_at_ms = std::numeric_limits<TimeMs>::max();  // Inclusive.
   float min_score = -std::numeric_limits<float>::infinity();
@@ -89,6 +95,9 @@ struct Hit {
   TimeMs uploaded_at_ms;
   float score;  // Cosine similarity.
   CategoryId category_id;
+  // Where the row is stored, for reading its attributes.
+  std::uint32_t row_index = 0;
+  const columns::AttributeStore* attributes = nullptr;
 };
 
 struct SearchStatistics {

@@ -77,6 +77,7 @@ struct SearchTarget {
   // result lacks. An exact goal without this flag counts as unfinished.
   bool is_proved = false;
   BaseDistances base_distances = kNoBaseDistances;  // Output, if the search ranked its centroids.
+  const columns::AttributeStore* attributes = nullptr;  // Of the index's rows. Null means none.
 };
 
 // Searches indexes of one tier, given in ascending routing_gap, and blocks until it is done. The
