@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 #include "cells/benchmark/array_cache.h"
-#include "cells/nodes/vector_math.h"
+#include "index/cells/vector_math.h"
 #include "index/cold/format/arrays.h"
 #include "tools/synthetic/embedding.h"
 

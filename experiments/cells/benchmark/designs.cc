@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "cells/benchmark/cone_design.h"
 #include "cells/boxes/box_index.h"
-#include "cells/cones/cone_index.h"
 
 namespace kestrel::cells {
 namespace {
@@ -13,7 +13,6 @@ struct Variant {
 
   Kind kind = kCones;
   ConeOptions options;
-  double appended_share = 0;  // The nodes of the newest rows.
 };
 
 const std::map<std::string, Variant>& get_variants() {
@@ -29,8 +28,8 @@ const std::map<std::string, Variant>& get_variants() {
       {"cones-unrefined", {.options = {{.refinement_count = 0}}}},
       {"cones-refined-8", {.options = {{.refinement_count = 8}}}},
       {"cones-mixed-outliers", {.options = {{.separates_outliers = false}}}},
-      {"cones-appended-10", {.appended_share = 0.1}},
-      {"cones-appended-50", {.appended_share = 0.5}},
+      {"cones-appended-10", {.options = {.appended_share = 0.1}}},
+      {"cones-appended-50", {.options = {.appended_share = 0.5}}},
       {"gaps",
        {.options =
             {{.nodes_per_cell = 1024, .cells_per_group = 1 << 20, .separates_outliers = false},
@@ -48,24 +47,15 @@ std::vector<std::string> list_design_names() {
   return names;
 }
 
-Design build_design(const std::string& name, const NodeSet& set, std::size_t thread_count) {
+std::unique_ptr<Design> build_design(const std::string& name, const NodeSet& set,
+                                     std::size_t thread_count) {
   Variant variant = get_variants().at(name);
-  if (variant.kind == Variant::kBoxes || variant.kind == Variant::kKmeansBoxes) {
-    return {.index = std::make_unique<BoxIndex>(
-                set, BoxOptions{variant.kind == Variant::kKmeansBoxes, thread_count})};
-  }
-  graph::Cluster built_nodes;
-  graph::Cluster appended_nodes;
-  for (std::uint32_t node = 0; node < set.size(); ++node) {
-    const bool is_new =
-        set.get_photos(node)[0].row_index > set.rows.size() * (1 - variant.appended_share);
-    (is_new ? appended_nodes : built_nodes).push_back(node);
+  if (variant.kind != Variant::kCones) {
+    return std::make_unique<BoxIndex>(
+        set, BoxOptions{variant.kind == Variant::kKmeansBoxes, thread_count});
   }
   variant.options.layout.thread_count = thread_count;
-  Design design{std::make_unique<ConeData>(set, built_nodes, variant.options)};
-  for (const std::uint32_t node : appended_nodes) design.data->append_node(node);
-  design.index = std::make_unique<ConeIndex>(*design.data);
-  return design;
+  return std::make_unique<ConeDesign>(set, variant.options);
 }
 
 }  // namespace kestrel::cells

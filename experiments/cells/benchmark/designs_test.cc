@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "cells/benchmark/query_classes.h"
-#include "cells/nodes/calibration.h"
-#include "cells/nodes/vector_math.h"
 #include "dataset/ground_truth.h"
+#include "index/cells/calibration.h"
+#include "index/cells/vector_math.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::cells {
@@ -29,8 +29,8 @@ void add_extreme_queries(dataset::Dataset& data) {
                                            draw_unit_vector(generator)});
 }
 
-void expect_exact_results(const dataset::Dataset& data, const CellIndex& index,
-                          const NodeFilter& filter = {}) {
+void expect_exact_results(const dataset::Dataset& data, const Design& index,
+                          const TagFilter& filter = {}) {
   const std::vector<MerchantId>& merchant_ids = index.get_set().merchant_ids;
   const dataset::SearchResults expected =
       dataset::search_exactly(data, kThreadCount, 10, [&](const ImageRow& row) {
@@ -67,7 +67,7 @@ TEST_P(DesignTest, ExactRuleEqualsBruteForceInBothTiers) {
     dataset::Dataset data = make_rows(name, 12'000, 40);
     add_extreme_queries(data);
     const NodeSet set(data.rows, tier, kThreadCount);
-    expect_exact_results(data, *build_design(GetParam(), set, kThreadCount).index);
+    expect_exact_results(data, *build_design(GetParam(), set, kThreadCount));
   }
 }
 
@@ -75,15 +75,15 @@ TEST_P(DesignTest, ExactRuleEqualsBruteForceUnderFilters) {
   dataset::Dataset data = make_rows("reference", 12'000, 20);
   add_extreme_queries(data);
   const NodeSet set(data.rows, Tier::kHot, kThreadCount);
-  const Design design = build_design(GetParam(), set, kThreadCount);
-  std::vector<std::uint8_t> owners(set.merchant_ids.size());
+  const auto design = build_design(GetParam(), set, kThreadCount);
+  std::vector<std::uint8_t> owners(kOwnerCount);
   for (std::size_t owner = 0; owner < owners.size(); owner += 10) owners[owner] = 1;
   // The selectivity decides the plan, and must not change the result.
   for (const float selectivity : {0.5F, 0.001F}) {
-    for (NodeFilter filter : {NodeFilter{owners}, NodeFilter{owners, 100, 30'000},
-                              NodeFilter{{}, 0, 60}, NodeFilter{{}, kRegionAttribute}}) {
+    for (TagFilter filter : {TagFilter{owners}, TagFilter{owners, 100, 30'000},
+                             TagFilter{{}, 0, 60}, TagFilter{{}, kRegionAttribute}}) {
       filter.selectivity = selectivity;
-      expect_exact_results(data, *design.index, filter);
+      expect_exact_results(data, *design, filter);
     }
   }
 }
@@ -97,14 +97,14 @@ TEST_P(DesignTest, FindsSingleRowsAndEqualVectors) {
     }
     add_extreme_queries(data);
     const NodeSet set(data.rows, Tier::kHot, kThreadCount);
-    expect_exact_results(data, *build_design(GetParam(), set, kThreadCount).index);
+    expect_exact_results(data, *build_design(GetParam(), set, kThreadCount));
   }
 }
 
 TEST_P(DesignTest, InstructionSetsDoTheSameWork) {
   const dataset::Dataset data = make_rows("reference", 12'000, 20);
   const NodeSet set(data.rows, Tier::kHot, kThreadCount);
-  const Design design = build_design(GetParam(), set, kThreadCount);
+  const auto design = build_design(GetParam(), set, kThreadCount);
   std::optional<std::vector<std::uint64_t>> expected_counts;
   // The last one is the default.
   for (const simd::InstructionSet instruction_set : simd::get_supported_instruction_sets()) {
@@ -113,7 +113,7 @@ TEST_P(DesignTest, InstructionSetsDoTheSameWork) {
     for (const Vector& query : data.queries) {
       index::HitCollector hits(1, true);
       hits.raise_best_score(0.95F);
-      counts.push_back(design.index->search_nodes({query, {kExactRule}}, hits).byte_count);
+      counts.push_back(design->search_nodes({query, {kExactRule}}, hits).byte_count);
     }
     if (!expected_counts) expected_counts = counts;
     EXPECT_EQ(counts, expected_counts);
@@ -130,12 +130,14 @@ struct CalibratedResults {
   std::uint64_t code_count = 0;
 };
 
-CalibratedResults search_calibrated(const dataset::Dataset& data, const ProbeCounts& counts) {
+CalibratedResults search_calibrated(const dataset::Dataset& data,
+                                    const CalibrationOptions& options) {
   const NodeSet set(data.rows, Tier::kCold, kThreadCount);
-  const Design design = build_design("cones-64", set, kThreadCount);
-  const CellIndex& index = *design.index;
-  const StopRule rule =
-      calibrate_rule(index, make_probes(index, counts, kThreadCount), 1, kThreadCount);
+  const auto design = build_design("cones-64", set, kThreadCount);
+  const Design& index = *design;
+  const DesignTarget target(index);
+  const Probes probes = make_probes(target, options);
+  const StopRule rule = select_rule(probes, index.make_finder(target, probes), target, options);
   CalibratedResults results;
   dataset::SearchResults actual;
   for (const Vector& query : data.queries) {

@@ -7,7 +7,7 @@
 
 #include "cells/benchmark/designs.h"
 #include "cells/benchmark/measurement.h"
-#include "cells/nodes/calibration.h"
+#include "index/cells/calibration.h"
 #include "index/cold/search/segment_search.h"
 #include "index/cold/segment_builder.h"
 #include "index/hot/hot_index.h"
@@ -31,7 +31,7 @@ struct Options {
   std::vector<std::string> class_names = list_class_names();
   std::vector<std::string> mode_names = kModeNames;
   std::vector<double> miss_scales = {1};
-  ProbeCounts probe_counts;
+  CalibrationOptions calibration;
   std::size_t timed_count = 0;
   std::size_t proof_count = 64;
 };
@@ -72,22 +72,23 @@ class Benchmark {
     print_header();
     for (const std::string& name : options_.design_names) {
       double start_us = get_process_cpu_us();
-      const Design design = build_design(name, set_, measurement_.thread_count);
+      const auto design = build_design(name, set_, measurement_.thread_count);
       fmt::print("# {}: build_core_us_per_row={:.2f} bytes_per_row={:.2f}\n", name,
                  (get_process_cpu_us() - start_us) / set_.rows.size(),
-                 static_cast<double>(design.index->get_memory_bytes()) / set_.rows.size());
-      if (classes_.empty()) prepare_queries(*design.index);
+                 static_cast<double>(design->get_memory_bytes()) / set_.rows.size());
+      const DesignTarget target(*design);
+      if (classes_.empty()) prepare_queries(*design);
       for (const double miss_scale : options_.miss_scales) {
         start_us = get_process_cpu_us();
-        const StopRule rule =
-            calibrate_rule(*design.index, probes_, miss_scale, measurement_.thread_count);
+        const StopRule rule = select_rule(probes_, design->make_finder(target, probes_), target,
+                                          get_calibration_options(miss_scale));
         const std::string label = miss_scale == 1 ? name : fmt::format("{}@{}", name, miss_scale);
         fmt::print("# {}: calibration_core_s={:.1f}\n#  first_hit: {}\n#  last_hit: {}\n", label,
                    (get_process_cpu_us() - start_us) / 1e6, format_rule(*rule.first_hit),
                    format_rule(*rule.last_hit));
         for (const std::string& mode : options_.mode_names) {
           if (mode.starts_with("exact") && miss_scale != options_.miss_scales[0]) continue;
-          measure_mode(label, *design.index, rule, mode);
+          measure_mode(label, *design, rule, mode);
         }
       }
     }
@@ -102,10 +103,17 @@ class Benchmark {
     bool has_graph_hits = false;
   };
 
+  CalibrationOptions get_calibration_options(double miss_scale) const {
+    CalibrationOptions options = options_.calibration;
+    options.miss_scale = miss_scale;
+    options.thread_count = measurement_.thread_count;
+    return options;
+  }
+
   // All designs share the probes and queries that the first one has made.
-  void prepare_queries(const CellIndex& index) {
+  void prepare_queries(const Design& index) {
     const double start_us = get_process_cpu_us();
-    probes_ = make_probes(index, options_.probe_counts, measurement_.thread_count);
+    probes_ = make_probes(DesignTarget(index), get_calibration_options(1));
     fmt::print("# probes: core_s={:.1f}\n", (get_process_cpu_us() - start_us) / 1e6);
     for (const std::string& name : options_.class_names) {
       PreparedClass prepared{
@@ -114,7 +122,7 @@ class Benchmark {
       std::ranges::transform(prepared.query_class.cases, std::back_inserter(prepared.seeds),
                              QueryClass::make_collector);
       prepared.graph_hits = prepared.seeds;
-      const NodeFilter filter = prepared.query_class.get_filter();
+      const TagFilter filter = prepared.query_class.get_filter();
       if (filter.min_attribute == 0 && filter.max_attribute == UINT16_MAX) measure_graph(prepared);
       if (prepared.query_class.names_merchants) measure_list(prepared);
       classes_.push_back(std::move(prepared));
@@ -124,7 +132,8 @@ class Benchmark {
   void measure_graph(PreparedClass& prepared) const {
     const QueryClass& query_class = prepared.query_class;
     std::vector<MerchantId> merchant_ids;
-    for (std::size_t owner = 0; owner < query_class.visible_owners.size(); ++owner) {
+    for (std::size_t owner = 0;
+         owner < std::min(query_class.visible_owners.size(), set_.merchant_ids.size()); ++owner) {
       if (query_class.visible_owners[owner] != 0) merchant_ids.push_back(set_.merchant_ids[owner]);
     }
     MerchantFilter visibility = MerchantFilter::make_unrestricted();
@@ -141,8 +150,7 @@ class Benchmark {
                  .merchant_ids = merchant_ids},
                 {&target, 1}, hits);
         KESTREL_CHECK(target.status.ok(), "{}", get_message(target.status));
-        return WorkCounts{.node_count = statistics.distance_count,
-                          .page_count = statistics.page_read_count};
+        return SetCounts{{}, statistics.distance_count, 0, statistics.page_read_count};
       };
       return measure_class(label, corpus_.data, query_class, search, prepared.seeds, measurement_);
     };
@@ -160,10 +168,10 @@ class Benchmark {
       if (query_class.visible_owners[set_.tags[node].owner] != 0) nodes.push_back(node);
     }
     const auto search = [&](std::size_t rank, index::HitCollector& hits) {
-      const CellQuery query{query_class.cases[rank].vector, {.last_hit = kExactRule}};
-      NodeScorer scorer(set_, query, hits);
+      const SetQuery query{query_class.cases[rank].vector, {.last_hit = kExactRule}};
+      SetScorer scorer(set_, query, hits);
       for (std::size_t begin = 0; begin < nodes.size(); begin = 2 * begin + 256)
-        scorer.score_nodes(
+        scorer.score_list(
             std::span(nodes).subspan(begin, std::min(begin + 256, nodes.size() - begin)));
       scorer.finish_search();
       return scorer.get_counts();
@@ -171,7 +179,7 @@ class Benchmark {
     measure_class("list exact", corpus_.data, query_class, search, prepared.seeds, measurement_);
   }
 
-  void measure_mode(const std::string& label, const CellIndex& index, StopRule rule,
+  void measure_mode(const std::string& label, const Design& index, StopRule rule,
                     const std::string& mode) const {
     MeasurementOptions measurement = measurement_;
     if (mode == "match") rule.last_hit.reset();
@@ -182,7 +190,7 @@ class Benchmark {
     const bool follows_graph = mode != "hits" && mode != "both";
     for (const PreparedClass& prepared : classes_) {
       if (mode == "match" && !prepared.has_graph_hits) continue;
-      std::vector<CellQuery> queries;
+      std::vector<SetQuery> queries;
       for (const QueryCase& query : prepared.query_class.cases) {
         queries.push_back({query.vector, rule, prepared.query_class.get_filter()});
         if (query.seed_scores[0] == -1 || options_.ignores_own_partition) continue;
@@ -239,11 +247,11 @@ void add_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->check(CLI::IsMember(list_class_names()));
   app.add_option("--modes", options.mode_names)->delimiter(',')->check(CLI::IsMember(kModeNames));
-  app.add_option("--miss-scales", options.miss_scales, "See nodes/calibration.h")
+  app.add_option("--miss-scales", options.miss_scales, "See index/cells/calibration.h")
       ->delimiter(',')
       ->check(CLI::Range(0.0, 50.0));
-  app.add_option("--stored-probes", options.probe_counts.stored_count);
-  app.add_option("--far-probes", options.probe_counts.far_count);
+  app.add_option("--stored-probes", options.calibration.stored_count);
+  app.add_option("--far-probes", options.calibration.far_count);
   app.add_option("--timed-queries", options.timed_count, "See benchmark/measurement.h");
   app.add_option("--proof-queries", options.proof_count, "The query count of the exact modes")
       ->check(CLI::PositiveNumber);

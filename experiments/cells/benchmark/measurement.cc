@@ -5,8 +5,8 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/thread_cpu_time.h"
-#include "cells/nodes/prefetch.h"
-#include "index/cold/format/arrays.h"
+#include "index/cells/prefetch.h"
+#include "index/cells/vector_math.h"
 
 namespace kestrel::cells {
 namespace {
@@ -52,7 +52,7 @@ std::vector<index::HitCollector> measure_class(const std::string& label,
                                                const MeasurementOptions& options) {
   const std::size_t count = std::min(options.max_query_count, query_class.cases.size());
   const std::size_t timed_count = std::min(options.timed_count, count);
-  std::vector<WorkCounts> counts(count);
+  std::vector<SetCounts> counts(count);
   std::vector<float> times_us(count);
   const auto run_search = [&](std::size_t rank) {
     times_us[rank] = measure_microseconds([&] { counts[rank] = search(rank, hits[rank]); });
@@ -78,9 +78,9 @@ std::vector<index::HitCollector> measure_class(const std::string& label,
       found_count += score >= query.expected_scores[hit_count - 1] - 1e-5F;
     miss_count += scores[0] < query.expected_scores[0] - 1e-4F;
   }
-  const auto get_mean = [&](std::uint64_t WorkCounts::*field) {
+  const auto get_mean = [&](std::uint64_t SetCounts::*field) {
     double sum = 0;
-    for (const WorkCounts& element : counts) sum += element.*field;
+    for (const SetCounts& element : counts) sum += element.*field;
     return sum / count;
   };
   const double mean_us = std::reduce(times_us.begin(), times_us.end()) / times_us.size();
@@ -88,10 +88,10 @@ std::vector<index::HitCollector> measure_class(const std::string& label,
       "{:<52} {:>7} {:>7.4f} {:>7.2f} {:>8.0f} {:>8.0f} {:>8.0f} {:>7.0f} {:>8.0f} {:>7.0f} "
       "{:>7.0f} {:>7.1f}\n",
       label + " " + query_class.name, count, expected_count > 0 ? found_count / expected_count : 1,
-      100 * miss_count / count, mean_us, cold::find_quantile(times_us, 0.99),
-      get_mean(&WorkCounts::byte_count) / 1000, get_mean(&WorkCounts::center_count),
-      get_mean(&WorkCounts::code_count), get_mean(&WorkCounts::node_count),
-      get_mean(&WorkCounts::photo_count), get_mean(&WorkCounts::page_count));
+      100 * miss_count / count, mean_us, find_quantile(times_us, 0.99),
+      get_mean(&SetCounts::byte_count) / 1000, get_mean(&SetCounts::center_count),
+      get_mean(&SetCounts::code_count), get_mean(&SetCounts::node_count),
+      get_mean(&SetCounts::photo_count), get_mean(&SetCounts::page_count));
   std::fflush(stdout);
   return hits;
 }

@@ -6,7 +6,7 @@
 namespace kestrel::cells {
 
 // Thread-safe. Adds the query's hits to the collector.
-using CaseSearch = std::function<WorkCounts(std::size_t case_index, index::HitCollector& hits)>;
+using CaseSearch = std::function<SetCounts(std::size_t case_index, index::HitCollector& hits)>;
 
 struct MeasurementOptions {
   std::size_t thread_count = 1;

@@ -2,9 +2,9 @@
 
 #include "base/parallel.h"
 #include "cells/benchmark/array_cache.h"
-#include "cells/nodes/calibration.h"
-#include "cells/nodes/vector_math.h"
 #include "dataset/ground_truth.h"
+#include "index/cells/query_moves.h"
+#include "index/cells/vector_math.h"
 
 namespace kestrel::cells {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::string_view kAttributePrefix = "attribute-";
 
 void set_filter(const NodeSet& set, QueryClass& result) {
   constexpr std::size_t kNamedCount = 20;
-  NodeFilter& filter = result.attribute_filter;
+  TagFilter& filter = result.attribute_filter;
   if (result.name.starts_with(kAttributePrefix)) {
     const double percentage = std::stod(result.name.substr(kAttributePrefix.size()));
     filter.max_attribute = percentage / 100 * kRegionAttribute;
@@ -34,16 +34,28 @@ void set_filter(const NodeSet& set, QueryClass& result) {
       result.visible_owners[owner] = 1;
     }
   }
-  const NodeFilter combined = result.get_filter();
+  if (!result.visible_owners.empty()) result.visible_owners.resize(kOwnerCount);
+  const TagFilter combined = result.get_filter();
   const auto count =
       std::ranges::count_if(set.tags, [&](NodeTags tags) { return combined.accepts_tags(tags); });
   filter.selectivity = static_cast<double>(count) / set.size();
 }
 
+std::vector<Vector> draw_rows(std::span<const ImageRow> rows) {
+  std::mt19937_64 generator(0);
+  std::vector<Vector> sample(2048);
+  std::ranges::generate(
+      sample, [&] { return dataset::decode_unit_vector(rows[generator() % rows.size()].vector); });
+  return sample;
+}
+
 class CaseFactory {
  public:
-  CaseFactory(const Corpus& corpus, const CellIndex& index, const QueryClass& query_class)
-      : corpus_(corpus), index_(index), class_(query_class), directions_(corpus.data.rows) {}
+  CaseFactory(const Corpus& corpus, const Design& index, const QueryClass& query_class)
+      : corpus_(corpus),
+        index_(index),
+        class_(query_class),
+        directions_(draw_rows(corpus.data.rows)) {}
 
   std::size_t get_trial_count() const {
     const std::string& name = class_.name;
@@ -102,12 +114,12 @@ class CaseFactory {
   }
 
   const Corpus& corpus_;
-  const CellIndex& index_;
+  const Design& index_;
   const QueryClass& class_;
   RegionDirections directions_;
 };
 
-void verify_cases(std::span<const QueryCase> cases, const NodeSet& set, const NodeFilter& filter,
+void verify_cases(std::span<const QueryCase> cases, const NodeSet& set, const TagFilter& filter,
                   std::size_t thread_count) {
   std::vector<simd::Int16Query> queries;
   for (const QueryCase& query : cases) queries.push_back(simd::quantize_query(query.vector));
@@ -143,8 +155,8 @@ void verify_cases(std::span<const QueryCase> cases, const NodeSet& set, const No
 
 }  // namespace
 
-NodeFilter QueryClass::get_filter() const {
-  NodeFilter filter = attribute_filter;
+TagFilter QueryClass::get_filter() const {
+  TagFilter filter = attribute_filter;
   filter.visible_owners = visible_owners;
   return filter;
 }
@@ -177,7 +189,7 @@ Scores compute_scores(const dataset::Dataset& data, const Vector& query,
   return scores;
 }
 
-QueryClass make_query_class(const std::string& name, const Corpus& corpus, const CellIndex& index,
+QueryClass make_query_class(const std::string& name, const Corpus& corpus, const Design& index,
                             const Path& directory, std::size_t thread_count) {
   constexpr std::size_t kVerifiedCount = 16;
   QueryClass result{name};

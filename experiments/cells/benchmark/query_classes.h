@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cells/benchmark/corpus.h"
-#include "cells/nodes/cell_index.h"
+#include "cells/nodes/design.h"
 
 namespace kestrel::cells {
 
@@ -20,12 +20,12 @@ struct QueryCase {
 };
 
 struct QueryClass {
-  NodeFilter get_filter() const;
+  TagFilter get_filter() const;
   // Returns a collector with the seeds of `query`.
   static index::HitCollector make_collector(const QueryCase& query);
 
   std::string name;
-  NodeFilter attribute_filter;
+  TagFilter attribute_filter;
   std::vector<std::uint8_t> visible_owners;
   bool names_merchants = false;
   std::vector<QueryCase> cases;
@@ -35,7 +35,7 @@ std::vector<std::string> list_class_names();
 
 // Computes the exact results with `index`, and aborts unless brute force confirms the first few.
 // Caches them in `directory`. A class that the corpus lacks has no cases.
-QueryClass make_query_class(const std::string& name, const Corpus& corpus, const CellIndex& index,
+QueryClass make_query_class(const std::string& name, const Corpus& corpus, const Design& index,
                             const Path& directory, std::size_t thread_count);
 
 // Returns the scores of `hits`, computed anew in float32 unless a hit is a seed.

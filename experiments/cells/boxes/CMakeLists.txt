@@ -1,2 +1,2 @@
-kestrel_add_library(box_cells DEPENDS kestrel_cone_cells)
+kestrel_add_library(box_cells DEPENDS kestrel_cell_nodes)
 target_compile_options(kestrel_box_cells PRIVATE -O3)

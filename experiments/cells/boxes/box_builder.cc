@@ -2,7 +2,7 @@
 
 #include "base/parallel.h"
 #include "cells/boxes/box_index.h"
-#include "cells/cones/cone_data.h"
+#include "index/cells/cell_index.h"
 #include "index/cold/format/arrays.h"
 
 namespace kestrel::cells {
@@ -151,7 +151,7 @@ void BoxIndex::fill_cell(std::size_t cell_index, std::span<const std::uint32_t> 
   }
 }
 
-BoxIndex::BoxIndex(const NodeSet& set, const BoxOptions& options) : CellIndex(set) {
+BoxIndex::BoxIndex(const NodeSet& set, const BoxOptions& options) : Design(set) {
   train_basis();
   const SplitPoint variances = deviations_.head<kBoxAxisCount - 1>().array().square();
   const auto sort_nodes = [&](graph::Cluster& nodes, std::size_t leaf_size) {
@@ -167,8 +167,9 @@ BoxIndex::BoxIndex(const NodeSet& set, const BoxOptions& options) : CellIndex(se
     const LayoutOptions layout{.nodes_per_cell = kNodesPerBoxCell,
                                .separates_outliers = false,
                                .thread_count = options.thread_count};
-    for (CellGroup& group : arrange_cells(set, nodes, layout))
-      std::ranges::move(group.cells, std::back_inserter(members));
+    for (GroupLayout& group : arrange_cells(set.vectors, nodes, layout)) {
+      for (CellLayout& cell : group.cells) members.push_back(std::move(cell.nodes));
+    }
   } else {
     sort_nodes(nodes, kNodesPerBoxCell);
     for (std::size_t begin = 0; begin < nodes.size(); begin += kNodesPerBoxCell) {

@@ -6,8 +6,8 @@
 #pragma once
 
 #include "cells/boxes/box_kernels.h"
-#include "cells/nodes/cell_index.h"
-#include "cells/nodes/vector_math.h"
+#include "cells/nodes/design.h"
+#include "index/cells/vector_math.h"
 
 namespace kestrel::cells {
 
@@ -17,16 +17,17 @@ struct BoxOptions {
   std::size_t thread_count = 1;
 };
 
-class BoxIndex final : public CellIndex {
+class BoxIndex final : public Design {
  public:
   // Requires a set with a node.
   BoxIndex(const NodeSet& set, const BoxOptions& options);
 
-  StageTest make_stage_test() const override;
+  ScanFactorFinder make_finder(const CalibrationTarget& target,
+                               const Probes& probes) const override;
   std::size_t get_memory_bytes() const override;
 
  protected:
-  void scan_cells(NodeScorer& scorer) const override;
+  void scan_cells(SetScorer& scorer) const override;
 
  private:
   friend class BoxSearch;

@@ -1,6 +1,5 @@
 #include "cells/boxes/box_index.h"
-#include "cells/cones/cell_scanner.h"
-#include "cells/nodes/prefetch.h"
+#include "index/cells/prefetch.h"
 
 namespace kestrel::cells {
 
@@ -36,11 +35,11 @@ BoxIndex::Tables BoxIndex::make_tables(const Column& query, const Balls& balls) 
 // One search. Not thread-safe.
 class BoxSearch {
  public:
-  BoxSearch(const BoxIndex& index, NodeScorer& scorer)
+  BoxSearch(const BoxIndex& index, SetScorer& scorer)
       : index_(index),
         scorer_(scorer),
         counts_(scorer.get_counts()),
-        query_(index.project_vector(decode_query(scorer.get_quantized_query()))),
+        query_(index.project_vector(simd::rotate_vector(scorer.get_query().vector))),
         point_(BoxIndex::quantize_point(query_)) {}
 
   void run_search() {
@@ -121,16 +120,16 @@ class BoxSearch {
     }
     for (std::uint32_t& slot : nodes_) slot = index_.slot_nodes_[slot];
     counts_.byte_count += survivors_.size() * 64;
-    const NodeFilter& filter = scorer_.get_query().filter;
+    const TagFilter& filter = scorer_.get_query().filter;
     std::erase_if(nodes_, [&](std::uint32_t node) {
       return node == kNoNode || (filter.selectivity < 1 && !filter.accepts_tags(tags_[node]));
     });
-    scorer_.score_nodes(nodes_);
+    scorer_.score_list(nodes_);
   }
 
   const BoxIndex& index_;
-  NodeScorer& scorer_;
-  WorkCounts& counts_;
+  SetScorer& scorer_;
+  SetCounts& counts_;
   const std::span<const NodeTags> tags_ = index_.get_set().tags;
   const BoxKernels kernels_ = get_box_kernels();
   Column query_;
@@ -140,15 +139,16 @@ class BoxSearch {
   std::vector<std::uint32_t> nodes_;
 };
 
-void BoxIndex::scan_cells(NodeScorer& scorer) const { BoxSearch(*this, scorer).run_search(); }
+void BoxIndex::scan_cells(SetScorer& scorer) const { BoxSearch(*this, scorer).run_search(); }
 
-StageTest BoxIndex::make_stage_test() const {
+ScanFactorFinder BoxIndex::make_finder(const CalibrationTarget& /*target*/,
+                                       const Probes& /*probes*/) const {
   std::vector<std::uint32_t> slots(get_set().size());
   for (std::uint32_t slot = 0; slot < slot_nodes_.size(); ++slot) {
     if (slot_nodes_[slot] != kNoNode) slots[slot_nodes_[slot]] = slot;
   }
-  return [this, slots = std::move(slots)](Stage stage, const Vector& query, const Ball& ball,
-                                          std::uint32_t node) {
+  const auto is_admitted = [this, slots = std::move(slots)](Stage stage, const Vector& query,
+                                                            const Ball& ball, std::uint32_t node) {
     const BoxKernels kernels = get_box_kernels();
     const Balls balls{{ball}, 1};
     const Column point = project_vector(simd::rotate_vector(query));
@@ -169,6 +169,14 @@ StageTest BoxIndex::make_stage_test() const {
     std::uint16_t distances[kBlockSize];
     kernels.measure_boxes(tiles[box / kBlockSize], quantize_point(point), distances);
     return distances[box % kBlockSize] <= get_box_limit(balls, stage);
+  };
+  return [is_admitted](const Probe& probe, const Ball& ball, StageFactors& factors) {
+    for (const Stage stage : {kGroupStage, kCellStage, kCodeStage}) {
+      factors[stage] = find_lowest_factor([&, trial = ball](float factor) mutable {
+        trial.factors[stage] = factor;
+        return is_admitted(stage, probe.query, trial, probe.photo.node);
+      });
+    }
   };
 }
 

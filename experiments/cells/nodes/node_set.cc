@@ -3,7 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "base/parallel.h"
-#include "cells/nodes/vector_math.h"
+#include "index/cells/vector_math.h"
 #include "index/graph/clustering.h"
 #include "index/hot/photo_grouping.h"
 
@@ -51,16 +51,11 @@ void encode_node(std::uint32_t node, Tier tier, const Column& origin, NodeSet& s
 
 }  // namespace
 
-Vector normalize_code(const simd::Int8Vector& code) {
-  Vector vector;
-  std::ranges::copy(code, vector.begin());
-  view_column(vector).normalize();
-  return vector;
-}
-
-simd::Int8Vector encode_direction(const Vector& rotated) {
-  const float max_magnitude = std::max(view_column(rotated).cwiseAbs().maxCoeff(), 1e-20F);
-  return simd::round_to_code(convert_to_vector(view_column(rotated) * (127 / max_magnitude)));
+void NodeSet::read_shape(std::uint32_t node, NodeShape& shape) const {
+  shape.vector = decode_node(node);
+  shape.owner = tags[node].owner;
+  shape.photos.clear();
+  for (const Photo& photo : get_photos(node)) shape.photos.push_back(decode_photo(photo));
 }
 
 Vector NodeSet::decode_node(std::uint32_t node) const { return normalize_code(vectors[node]); }
@@ -72,7 +67,7 @@ Vector NodeSet::decode_photo(const Photo& photo) const {
 }
 
 NodeSet::NodeSet(std::span<const ImageRow> image_rows, Tier tier, std::size_t thread_count)
-    : rows(image_rows), photo_codes(rows.size()), photos(rows.size()) {
+    : rows(image_rows), photo_codes(rows.size()), photos(rows.size()), nodes_by_row(rows.size()) {
   std::vector<ProductId> product_ids(rows.size());
   run_in_parallel(thread_count, rows.size(), 4096, [&](auto begin, auto end, auto) {
     for (std::size_t index = begin; index < end; ++index) {
@@ -100,8 +95,10 @@ NodeSet::NodeSet(std::span<const ImageRow> image_rows, Tier tier, std::size_t th
   std::uint32_t photo_count = 0;
   for (const std::uint32_t group : graph::order_by_similarity(unordered_vectors, thread_count)) {
     vectors[tags.size()] = unordered_vectors[group];
-    for (const std::uint32_t row_index : groups.get_members(group))
+    for (const std::uint32_t row_index : groups.get_members(group)) {
       photos[photo_count++].row_index = row_index;
+      nodes_by_row[row_index] = tags.size();
+    }
     const ImageRow& row = rows[groups.get_members(group)[0]];
     const auto owner = std::ranges::lower_bound(merchant_ids, row.merchant_id);
     tags.push_back({static_cast<std::uint16_t>(owner - merchant_ids.begin()), row.category_id});

@@ -9,8 +9,8 @@
 
 #include "base/image_row.h"
 #include "base/tier.h"
+#include "index/cells/cell_index.h"
 #include "index/simd/huge_array.h"
-#include "index/simd/quantization.h"
 
 namespace kestrel::cells {
 
@@ -50,6 +50,7 @@ struct NodeSet {
   // Both return unit vectors in the basis of simd::rotate_vector.
   Vector decode_node(std::uint32_t node) const;
   Vector decode_photo(const Photo& photo) const;
+  void read_shape(std::uint32_t node, NodeShape& shape) const;
 
   std::span<const ImageRow> rows;
   std::vector<MerchantId> merchant_ids;  // Ascending.
@@ -58,11 +59,7 @@ struct NodeSet {
   std::vector<NodeTags> tags;
   simd::HugeArray<simd::Int8Vector> photo_codes;
   simd::HugeArray<Photo> photos;
+  std::vector<std::uint32_t> nodes_by_row;
 };
-
-// Returns the unit vector of `code`, in the basis of simd::rotate_vector.
-Vector normalize_code(const simd::Int8Vector& code);
-// Scales the largest magnitude of a vector in that basis to 127, and rounds.
-simd::Int8Vector encode_direction(const Vector& rotated);
 
 }  // namespace kestrel::cells

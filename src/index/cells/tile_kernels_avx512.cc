@@ -1,6 +1,6 @@
 #include <immintrin.h>
 
-#include "cells/cones/tile_kernel_template.h"
+#include "index/cells/tile_kernel_template.h"
 
 namespace kestrel::cells {
 namespace {
@@ -8,14 +8,6 @@ namespace {
 struct Avx512Tiles {
   static std::uint32_t collect_signs(const float* values) {
     return _mm512_movepi32_mask(_mm512_load_si512(values));
-  }
-
-  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
-                                   std::uint16_t max_value) {
-    const __m256i words = _mm256_loadu_epi16(values);
-    return _mm256_mask_cmple_epu16_mask(
-        _mm256_cmpge_epu16_mask(words, _mm256_set1_epi16(min_value)), words,
-        _mm256_set1_epi16(max_value));
   }
 
   // A register holds four byte rows of a tile, one in each 128-bit lane.

@@ -7,64 +7,55 @@
 #include <cmath>
 
 #include "cells/nodes/node_set.h"
-#include "cells/nodes/stop_rule.h"
+#include "index/cells/cell_search.h"
 #include "index/common/hit_collector.h"
 
 namespace kestrel::cells {
 
-struct NodeFilter {
+struct TagFilter {
   bool accepts_tags(NodeTags tags) const {
     return tags.attribute >= min_attribute && tags.attribute <= max_attribute &&
            (visible_owners.empty() || visible_owners[tags.owner] != 0);
   }
 
-  std::span<const std::uint8_t> visible_owners;  // 0 or 1 for each owner. Empty means all.
+  std::span<const std::uint8_t> visible_owners;  // As in NodeFilter. Empty means all.
   std::uint16_t min_attribute = 0;
   std::uint16_t max_attribute = UINT16_MAX;  // Inclusive.
   // An estimate of the share of nodes that pass. It must be below 1 if any node may fail.
   float selectivity = 1;
 };
 
-// The squared distances of a near group and a near cell, from which a cone index measures gaps.
-using BaseDistances = std::array<float, kCellStage + 1>;
-
-struct CellQuery {
+struct SetQuery {
   Vector vector;  // Unit length.
   StopRule rule;
-  NodeFilter filter;
+  TagFilter filter;
   std::optional<ProductId> excluded_product_id;
-  // WorkCounts::base_distances of this query's search in its own partition, if that is another one.
+  // SetCounts::base_distances of this query's search in its own partition, if that is another one.
   BaseDistances max_base_distances = {HUGE_VALF, HUGE_VALF};
 };
 
-struct WorkCounts {
-  std::uint64_t center_count = 0;  // Centroids or boxes.
-  std::uint64_t code_count = 0;
+struct SetCounts : ScanStatistics {
   std::uint64_t node_count = 0;
   std::uint64_t photo_count = 0;
   std::uint64_t page_count = 0;
-  std::uint64_t byte_count = 0;  // Of the structures that the search reads.
-  BaseDistances base_distances = {HUGE_VALF, HUGE_VALF};
 };
 
-// Returns whether a photo within the angle arccos(min_cosine) of a code may lie in `ball`. `cosine`
-// is that of the code and the query.
-bool may_reach_ball(float cosine, float min_cosine, const Ball& ball, Stage stage);
-
-class NodeScorer {
+class SetScorer final : public NodeScorer {
  public:
   // Borrows all arguments. The hits that `hits` already holds bound the search.
-  NodeScorer(const NodeSet& set, const CellQuery& query, index::HitCollector& hits);
+  SetScorer(const NodeSet& set, const SetQuery& query, index::HitCollector& hits);
 
-  const CellQuery& get_query() const { return query_; }
+  const SetQuery& get_query() const { return query_; }
   const simd::Int16Query& get_quantized_query() const { return quantized_query_; }
-  // The balls only shrink.
-  const Balls& get_balls() const { return balls_; }
-  WorkCounts& get_counts() { return counts_; }
+  SetCounts& get_counts() { return counts_; }
 
   // Scores nodes that have passed the filter. Defers those that probably do not beat a hit, because
   // a smaller ball may exclude them later.
-  void score_nodes(std::span<const std::uint32_t> nodes);
+  void score_list(std::span<const std::uint32_t> nodes);
+  Status score_nodes(const NodeBatch& batch) override {
+    score_list(batch.nodes);
+    return {};
+  }
   // Scores what was deferred. Call it once, after the scan.
   void finish_search();
 
@@ -85,11 +76,11 @@ class NodeScorer {
   void update_balls();
 
   const NodeSet& set_;
-  const CellQuery& query_;
+  const SetQuery& query_;
   index::HitCollector& hits_;
   simd::Int16Query quantized_query_;
-  Balls balls_;
-  WorkCounts counts_;
+  const Balls& balls_ = get_balls();
+  SetCounts counts_;
   std::vector<Candidate> urgent_nodes_;
   std::vector<Candidate> deferred_nodes_;
   std::vector<Candidate> urgent_photos_;

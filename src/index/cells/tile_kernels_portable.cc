@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cells/cones/tile_kernel_template.h"
+#include "index/cells/tile_kernel_template.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::cells {
@@ -11,14 +11,6 @@ struct PortableTiles {
   static std::uint32_t collect_signs(const float* values) {
     std::uint32_t mask = 0;
     for (std::size_t index = 0; index < 16; ++index) mask |= std::signbit(values[index]) << index;
-    return mask;
-  }
-
-  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
-                                   std::uint16_t max_value) {
-    std::uint32_t mask = 0;
-    for (std::size_t slot = 0; slot < kTileSize; ++slot)
-      mask |= (values[slot] >= min_value && values[slot] <= max_value) << slot;
     return mask;
   }
 

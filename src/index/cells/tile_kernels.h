@@ -14,7 +14,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "cells/nodes/stop_rule.h"
+#include "index/cells/stop_rule.h"
 #include "index/simd/quantization.h"
 
 namespace kestrel::cells {
@@ -38,13 +38,13 @@ struct alignas(64) Extent {
   std::uint8_t min_radii[kMaxExtentTileCount];   // 0 stands for the radius 0.
   std::int8_t min_cosines[kMaxExtentTileCount];  // In units of 1 / 127.
   std::uint32_t first_tile;
-  std::uint32_t node_count;
+  std::uint32_t node_count;   // The slots from this rank on were never used.
   std::uint32_t capacity;     // In nodes.
   std::uint32_t next_extent;  // Of the same cell, or 0.
 };
 static_assert(sizeof(Extent) == 64);
 
-// A cell's centroid is `scale` times `code`, in the basis of simd::rotate_vector like `query`.
+// A cell's centroid is `scale` times `code`.
 struct CellOffset {
   const float* query;
   const std::int8_t* code;
@@ -65,22 +65,19 @@ struct alignas(64) SignTest {
 struct TileMatches {
   std::uint32_t tile;
   std::uint32_t slot_mask;
+  std::uint32_t cell = 0;  // The kernels leave it 0.
 };
 
 struct TileKernels {
   // Considers the first `tile_count` tiles of `extent`.
   void (*prepare_test)(const CellOffset& offset, const Extent& extent, std::size_t tile_count,
                        const Ball* balls, std::size_t ball_count, SignTest& test);
-  // Both write one element for each tile of the mask that has a match, and return the end. Tile i
-  // of the mask has the index first_tile + i. They may overwrite one more element.
+  // Writes one element for each tile of the mask that has a match, and returns the end. Tile i
+  // of the mask has the index first_tile + i. It may overwrite one more element.
   // For each tile, scan_signs prefetches the next one of `later_tiles`. Spreading the prefetches
   // lets the misses overlap the arithmetic.
   TileMatches* (*scan_signs)(const SignTest& test, const SignTile* tiles, std::uint32_t first_tile,
                              const std::uint32_t* later_tiles, TileMatches* matches);
-  // `values` has one element per slot. The range is inclusive.
-  TileMatches* (*scan_values)(std::uint16_t min_value, std::uint16_t max_value,
-                              std::uint32_t tile_mask, const std::uint16_t* values,
-                              std::uint32_t first_tile, TileMatches* matches);
 };
 
 extern const TileKernels kPortableTileKernels;

@@ -1,6 +1,6 @@
 #include <immintrin.h>
 
-#include "cells/cones/tile_kernel_template.h"
+#include "index/cells/tile_kernel_template.h"
 
 namespace kestrel::cells {
 namespace {
@@ -19,14 +19,6 @@ struct Avx2Tiles {
   static std::uint32_t collect_signs(const float* values) {
     return _mm256_movemask_ps(_mm256_load_ps(values)) |
            _mm256_movemask_ps(_mm256_load_ps(values + 8)) << 8;
-  }
-
-  static std::uint32_t match_range(const std::uint16_t* values, std::uint16_t min_value,
-                                   std::uint16_t max_value) {
-    const __m256i words = load_register(values);
-    const __m256i excess = _mm256_subs_epu16(_mm256_set1_epi16(min_value), words) |
-                           _mm256_subs_epu16(words, _mm256_set1_epi16(max_value));
-    return collect_words(_mm256_cmpeq_epi16(excess, _mm256_setzero_si256()));
   }
 
   // A register holds two byte rows of a tile, one in each 128-bit lane.

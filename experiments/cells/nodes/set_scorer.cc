@@ -1,50 +1,38 @@
-#include "cells/nodes/node_scorer.h"
+#include "cells/nodes/set_scorer.h"
 
 #include <cmath>
 
-#include "cells/nodes/prefetch.h"
+#include "index/cells/prefetch.h"
 #include "index/hot/group_store.h"
 #include "index/simd/residual_codes.h"
 
 namespace kestrel::cells {
 
-bool may_reach_ball(float cosine, float min_cosine, const Ball& ball, Stage stage) {
-  // Four deviations of the error of an 8-bit code, which does not depend on the factor.
-  constexpr float kCodeAngle = 0.003F;
-  const float sine = std::sqrt(std::max(0.0F, 1 - min_cosine * min_cosine));
-  const float allowance = ball.sine * (ball.factors[stage] * sine + kCodeAngle);
-  // With the second condition, the two angles add up to more than a half turn.
-  return (cosine >= ball.score * min_cosine - allowance) | (ball.score <= -min_cosine);
-}
-
-NodeScorer::NodeScorer(const NodeSet& set, const CellQuery& query, index::HitCollector& hits)
-    : set_(set), query_(query), hits_(hits), quantized_query_(simd::quantize_query(query.vector)) {
-  KESTREL_CHECK(query.rule.first_hit || query.rule.last_hit, "the stop rule is empty");
+SetScorer::SetScorer(const NodeSet& set, const SetQuery& query, index::HitCollector& hits)
+    : NodeScorer(query.rule),
+      set_(set),
+      query_(query),
+      hits_(hits),
+      quantized_query_(simd::quantize_query(query.vector)) {
   update_balls();
 }
 
-void NodeScorer::update_balls() {
-  balls_.count = 0;
-  if (const auto& rule = query_.rule.first_hit)
-    balls_.elements[balls_.count++] = make_ball(hits_.get_best_score(), *rule);
-  if (const auto& rule = query_.rule.last_hit)
-    balls_.elements[balls_.count++] = make_ball(hits_.get_score_bound(), *rule);
-}
+void SetScorer::update_balls() { set_scores(hits_.get_best_score(), hits_.get_score_bound()); }
 
-bool NodeScorer::may_reach_any_ball(const Candidate& candidate, Stage stage) const {
+bool SetScorer::may_reach_any_ball(const Candidate& candidate, Stage stage) const {
   bool may_reach = false;
   for (const Ball& ball : balls_)
     may_reach |= may_reach_ball(candidate.cosine, candidate.min_cosine, ball, stage);
   return may_reach;
 }
 
-std::vector<NodeScorer::Candidate>& NodeScorer::select_list(
-    const Candidate& candidate, std::vector<Candidate>& urgent,
-    std::vector<Candidate>& deferred) const {
+std::vector<SetScorer::Candidate>& SetScorer::select_list(const Candidate& candidate,
+                                                          std::vector<Candidate>& urgent,
+                                                          std::vector<Candidate>& deferred) const {
   return candidate.cosine > balls_.elements[balls_.count - 1].score ? urgent : deferred;
 }
 
-void NodeScorer::score_nodes(std::span<const std::uint32_t> nodes) {
+void SetScorer::score_list(std::span<const std::uint32_t> nodes) {
   constexpr std::size_t kChunkSize = 16;
   constexpr std::size_t kPrefetchDistance = 64;
   counts_.node_count += nodes.size();
@@ -69,7 +57,7 @@ void NodeScorer::score_nodes(std::span<const std::uint32_t> nodes) {
   open_nodes(urgent_nodes_);
 }
 
-void NodeScorer::open_nodes(std::vector<Candidate>& nodes) {
+void SetScorer::open_nodes(std::vector<Candidate>& nodes) {
   constexpr std::size_t kPrefetchDistance = 8;
   std::size_t prefetched_count = 0;
   for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
@@ -100,7 +88,7 @@ void NodeScorer::open_nodes(std::vector<Candidate>& nodes) {
   score_photos(urgent_photos_);
 }
 
-void NodeScorer::score_photos(std::vector<Candidate>& photos) {
+void SetScorer::score_photos(std::vector<Candidate>& photos) {
   std::ranges::sort(photos, std::greater(), &Candidate::cosine);
   for (const Candidate& photo : photos) {
     if (may_reach_any_ball(photo, kPhotoStage))
@@ -123,7 +111,7 @@ void NodeScorer::score_photos(std::vector<Candidate>& photos) {
   photos.clear();
 }
 
-void NodeScorer::finish_search() {
+void SetScorer::finish_search() {
   std::erase_if(deferred_nodes_,
                 [&](const Candidate& node) { return !may_reach_any_ball(node, kNodeStage); });
   open_nodes(deferred_nodes_);

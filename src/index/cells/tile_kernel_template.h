@@ -1,19 +1,18 @@
 // The tile kernels, written once for every instruction set. The compiler vectorizes the loops over
 // axes and tiles. `Isa` has internal linkage and provides:
 //   collect_signs(values)          the sign bits of 16 floats
-//   match_range(values, min, max)  the mask of 16 values
 //   SignMatcher(test), with match_tile(tile, max_sum), which returns the mask of a tile
 #pragma once
 
-#include "cells/cones/tile_kernels.h"
-#include "cells/nodes/prefetch.h"
+#include "index/cells/prefetch.h"
+#include "index/cells/tile_kernels.h"
 
 namespace kestrel::cells {
 
 template <typename Isa>
 class TileKernelTemplate {
  public:
-  static constexpr TileKernels make_kernels() { return {prepare_test, scan_signs, scan_values}; }
+  static constexpr TileKernels make_kernels() { return {prepare_test, scan_signs}; }
 
  private:
   static float select_min(float left, float right) { return left < right ? left : right; }
@@ -123,14 +122,6 @@ class TileKernelTemplate {
       prefetch_line(later_tile.bytes[0]);
       prefetch_line(later_tile.bytes[4]);
       return matcher.match_tile(tiles[tile], test.max_sums[rank]);
-    });
-  }
-
-  static TileMatches* scan_values(std::uint16_t min_value, std::uint16_t max_value,
-                                  std::uint32_t tile_mask, const std::uint16_t* values,
-                                  std::uint32_t first_tile, TileMatches* matches) {
-    return scan_tiles(tile_mask, first_tile, matches, [&](std::size_t tile, std::size_t) {
-      return Isa::match_range(values + tile * kTileSize, min_value, max_value);
     });
   }
 };

@@ -1,14 +1,26 @@
-#include "cells/cones/cell_layout.h"
+#include "index/cells/cell_layout.h"
 
 #include "base/parallel.h"
-#include "cells/nodes/vector_math.h"
-#include "index/cold/format/arrays.h"
+#include "index/cells/vector_math.h"
 #include "index/simd/nearest_columns.h"
 
 namespace kestrel::cells {
 namespace {
 
 using Cells = std::vector<graph::Cluster>;
+
+using NodeVectors = std::span<const simd::Int8Vector>;
+
+struct CellGroup {
+  Cells cells;
+  bool holds_outliers = false;
+};
+
+Vector compute_mean(NodeVectors vectors, std::span<const std::uint32_t> nodes) {
+  Column sum = Column::Zero();
+  for (const std::uint32_t node : nodes) sum += view_column(normalize_code(vectors[node]));
+  return convert_to_vector(sum / nodes.size());
+}
 
 // Regions only bound the work of k-means.
 constexpr std::size_t kCellsPerRegion = 32;
@@ -29,24 +41,24 @@ Cells split_members(std::span<const simd::Int8Vector> vectors,
   return clusters;
 }
 
-Cells split_into_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
+Cells split_into_cells(NodeVectors vectors, std::span<const std::uint32_t> nodes,
                        const LayoutOptions& options) {
-  const Cells regions = split_members(set.vectors, nodes, options.nodes_per_cell * kCellsPerRegion,
-                                      options.thread_count);
+  const Cells regions =
+      split_members(vectors, nodes, options.nodes_per_cell * kCellsPerRegion, options.thread_count);
   std::vector<Cells> cells_by_region(regions.size());
   run_in_parallel(options.thread_count, regions.size(), 1, [&](auto index, auto, auto) {
-    cells_by_region[index] = split_members(set.vectors, regions[index], options.nodes_per_cell, 1);
+    cells_by_region[index] = split_members(vectors, regions[index], options.nodes_per_cell, 1);
   });
   Cells cells;
   for (Cells& part : cells_by_region) std::ranges::move(part, std::back_inserter(cells));
   return cells;
 }
 
-std::vector<simd::Int8Vector> compute_directions(const NodeSet& set, const Cells& cells,
+std::vector<simd::Int8Vector> compute_directions(NodeVectors vectors, const Cells& cells,
                                                  std::size_t thread_count) {
   std::vector<simd::Int8Vector> directions(cells.size());
   run_in_parallel(thread_count, cells.size(), 1, [&](auto cell, auto, auto) {
-    directions[cell] = encode_direction(compute_mean(set, cells[cell]));
+    directions[cell] = encode_direction(compute_mean(vectors, cells[cell]));
   });
   return directions;
 }
@@ -58,9 +70,9 @@ Cells split_directions(std::span<const simd::Int8Vector> directions, std::size_t
 }
 
 // One round of k-means, in which a node chooses among the cells nearest to its group.
-Cells refine_cells(const NodeSet& set, const Cells& cells, const LayoutOptions& options) {
+Cells refine_cells(NodeVectors vectors, const Cells& cells, const LayoutOptions& options) {
   constexpr std::size_t kCandidateCount = 768;
-  const auto directions = compute_directions(set, cells, options.thread_count);
+  const auto directions = compute_directions(vectors, cells, options.thread_count);
   const Cells groups = split_directions(directions, kCellsPerRegion, options.thread_count);
   Cells targets_by_cell(cells.size());
   run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
@@ -78,7 +90,7 @@ Cells refine_cells(const NodeSet& set, const Cells& cells, const LayoutOptions& 
     for (const std::uint32_t cell : groups[group])
       std::ranges::copy(cells[cell], std::back_inserter(nodes));
     std::vector<simd::NearestColumns> nearest(nodes.size());
-    simd::find_nearest_columns(graph::gather_vectors(set.vectors, nodes), columns, nearest.data());
+    simd::find_nearest_columns(graph::gather_vectors(vectors, nodes), columns, nearest.data());
     auto next_result = nearest.begin();
     for (const std::uint32_t cell : groups[group]) {
       for (std::size_t rank = 0; rank < cells[cell].size(); ++rank)
@@ -94,10 +106,10 @@ Cells refine_cells(const NodeSet& set, const Cells& cells, const LayoutOptions& 
   return refined;
 }
 
-void add_groups(const NodeSet& set, Cells cells, const LayoutOptions& options, bool holds_outliers,
+void add_groups(NodeVectors vectors, Cells cells, const LayoutOptions& options, bool holds_outliers,
                 std::vector<CellGroup>& groups) {
   for (const graph::Cluster& members :
-       split_directions(compute_directions(set, cells, options.thread_count),
+       split_directions(compute_directions(vectors, cells, options.thread_count),
                         options.cells_per_group, options.thread_count)) {
     CellGroup& group = groups.emplace_back(CellGroup{.holds_outliers = holds_outliers});
     for (const std::uint32_t cell : members) group.cells.push_back(std::move(cells[cell]));
@@ -106,22 +118,22 @@ void add_groups(const NodeSet& set, Cells cells, const LayoutOptions& options, b
 
 // Removes and returns the nodes that are much farther from their cell's or their group's mean than
 // is usual in that group.
-graph::Cluster extract_outliers(const NodeSet& set, std::vector<CellGroup>& groups,
+graph::Cluster extract_outliers(NodeVectors vectors, std::vector<CellGroup>& groups,
                                 std::size_t thread_count) {
   constexpr float kMinRatio = 1.5F;
   constexpr double kMaxShare = 0.005;
-  std::vector<float> ratios(set.size());
+  std::vector<float> ratios(vectors.size());
   run_in_parallel(thread_count, groups.size(), 1, [&](auto group, auto, auto) {
     graph::Cluster nodes;
     for (const graph::Cluster& cell : groups[group].cells)
       std::ranges::copy(cell, std::back_inserter(nodes));
-    const Vector group_mean = compute_mean(set, nodes);
+    const Vector group_mean = compute_mean(vectors, nodes);
     Eigen::ArrayX2f squared_distances(nodes.size(), 2);
     Eigen::Index rank = 0;
     for (const graph::Cluster& cell : groups[group].cells) {
-      const Vector cell_mean = compute_mean(set, cell);
+      const Vector cell_mean = compute_mean(vectors, cell);
       for (const std::uint32_t node : cell) {
-        const Column vector = view_column(set.decode_node(node));
+        const Column vector = view_column(normalize_code(vectors[node]));
         squared_distances.row(rank++) << (vector - view_column(cell_mean)).squaredNorm(),
             (vector - view_column(group_mean)).squaredNorm();
       }
@@ -131,7 +143,7 @@ graph::Cluster extract_outliers(const NodeSet& set, std::vector<CellGroup>& grou
       ratios[nodes[rank]] = std::sqrt((squared_distances.row(rank) / means.transpose()).maxCoeff());
   });
   std::vector<float> reordered_ratios = ratios;
-  const float max_ratio = std::max(kMinRatio, cold::find_quantile(reordered_ratios, 1 - kMaxShare));
+  const float max_ratio = std::max(kMinRatio, find_quantile(reordered_ratios, 1 - kMaxShare));
   graph::Cluster outliers;
   for (CellGroup& group : groups) {
     for (graph::Cluster& cell : group.cells) {
@@ -147,25 +159,25 @@ graph::Cluster extract_outliers(const NodeSet& set, std::vector<CellGroup>& grou
 
 }  // namespace
 
-Vector compute_mean(const NodeSet& set, std::span<const std::uint32_t> nodes) {
-  Column sum = Column::Zero();
-  for (const std::uint32_t node : nodes) sum += view_column(set.decode_node(node));
-  return convert_to_vector(sum / nodes.size());
-}
-
-std::vector<CellGroup> arrange_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
-                                     const LayoutOptions& options) {
+std::vector<GroupLayout> arrange_cells(NodeVectors vectors, std::span<const std::uint32_t> nodes,
+                                       const LayoutOptions& options) {
   if (nodes.empty()) return {};
-  Cells cells = split_into_cells(set, nodes, options);
+  Cells cells = split_into_cells(vectors, nodes, options);
   for (std::size_t round = 0; round < options.refinement_count; ++round)
-    cells = refine_cells(set, cells, options);
+    cells = refine_cells(vectors, cells, options);
   std::vector<CellGroup> groups;
-  add_groups(set, std::move(cells), options, false, groups);
+  add_groups(vectors, std::move(cells), options, false, groups);
   if (options.separates_outliers) {
-    const graph::Cluster outliers = extract_outliers(set, groups, options.thread_count);
-    add_groups(set, split_into_cells(set, outliers, options), options, true, groups);
+    const graph::Cluster outliers = extract_outliers(vectors, groups, options.thread_count);
+    add_groups(vectors, split_into_cells(vectors, outliers, options), options, true, groups);
   }
-  return groups;
+  std::vector<GroupLayout> layout(groups.size());
+  run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
+    layout[group].holds_outliers = groups[group].holds_outliers;
+    for (graph::Cluster& cell : groups[group].cells)
+      layout[group].cells.push_back({compute_mean(vectors, cell), std::move(cell)});
+  });
+  return layout;
 }
 
 }  // namespace kestrel::cells

@@ -1,9 +1,9 @@
-#include "cells/cones/tile_kernels.h"
+#include "index/cells/tile_kernels.h"
 
 #include <gmock/gmock.h>
 
-#include "cells/nodes/node_set.h"
-#include "cells/nodes/vector_math.h"
+#include "index/cells/stop_rule.h"
+#include "index/cells/vector_math.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::cells {
@@ -64,23 +64,6 @@ TEST_P(TileKernelsTest, SignScanEqualsThePortableOne) {
     match_count += std::ranges::count_if(expected, [](auto mask) { return mask % 0xFFFF != 0; });
   }
   EXPECT_GT(match_count, 200) << "too few tiles have both passing and failing nodes";
-}
-
-TEST_P(TileKernelsTest, ValueScanIncludesBothEnds) {
-  std::array<std::uint16_t, kMaxExtentTileCount * kTileSize> values;
-  std::ranges::generate(values, std::ref(generator_));
-  for (int trial = 0; trial < 100; ++trial) {
-    const auto [min_value, max_value] = std::minmax({values[trial], values[trial + 1]});
-    Masks expected{};
-    for (std::size_t slot = 0; slot < values.size(); ++slot) {
-      if (values[slot] >= min_value && values[slot] <= max_value)
-        expected[slot / kTileSize] |= 1U << slot % kTileSize;
-    }
-    const auto scan = [&, low = min_value, high = max_value](TileMatches* matches) {
-      return kernels_.scan_values(low, high, kAllTiles, values.data(), 0, matches);
-    };
-    ASSERT_EQ(collect_masks(scan), expected) << "trial=" << trial;
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(InstructionSets, TileKernelsTest,

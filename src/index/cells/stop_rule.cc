@@ -1,4 +1,4 @@
-#include "cells/nodes/stop_rule.h"
+#include "index/cells/stop_rule.h"
 
 #include <algorithm>
 #include <cmath>
@@ -16,6 +16,13 @@ Ball make_ball(float score, const HitRule& rule) {
   std::ranges::copy(score >= rule.min_near_score ? rule.near_factors : rule.far_factors,
                     ball.factors);
   return ball;
+}
+
+float find_code_factor(float cosine, float min_cosine, const Ball& ball) {
+  return find_lowest_factor([&, trial = ball](float factor) mutable {
+    trial.factors[kNodeStage] = factor;
+    return may_reach_ball(cosine, min_cosine, trial, kNodeStage);
+  });
 }
 
 }  // namespace kestrel::cells

@@ -6,7 +6,9 @@
 // proves the result, and calibration.h selects lower factors.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <optional>
 
@@ -14,6 +16,9 @@ namespace kestrel::cells {
 
 enum Stage : std::size_t { kGroupStage, kCellStage, kCodeStage, kNodeStage, kPhotoStage };
 inline constexpr std::size_t kStageCount = 5;
+
+// Four deviations of the error of an 8-bit code. may_reach_ball allows it at any factor.
+inline constexpr float kCodeAngle = 0.003F;
 
 // One value in [0, 1] for each Stage.
 using StageFactors = std::array<float, kStageCount>;
@@ -57,5 +62,27 @@ struct Balls {
   [[gnu::always_inline]] const Ball* begin() const { return elements; }
   [[gnu::always_inline]] const Ball* end() const { return elements + count; }
 };
+
+// The node and photo stages: returns whether a photo within the angle arccos(min_cosine) of a code
+// may lie in `ball`. `cosine` is that of the code and the query.
+inline bool may_reach_ball(float cosine, float min_cosine, const Ball& ball, Stage stage) {
+  const float sine = std::sqrt(std::max(0.0F, 1 - min_cosine * min_cosine));
+  const float allowance = ball.sine * (ball.factors[stage] * sine + kCodeAngle);
+  // With the second condition, the two angles add up to more than a half turn.
+  return (cosine >= ball.score * min_cosine - allowance) | (ball.score <= -min_cosine);
+}
+
+// Returns the lowest factor in [0, 1] at which may_reach_ball holds, or 1.
+float find_code_factor(float cosine, float min_cosine, const Ball& ball);
+
+// Returns the lowest factor in (0, 1], within 0.004, that `is_admitted` accepts, or 1.
+float find_lowest_factor(auto is_admitted) {
+  float factor = 1;
+  for (int step = 1; step <= 8; ++step) {
+    const float lower_factor = factor - std::ldexp(1.0F, -step);
+    if (is_admitted(lower_factor)) factor = lower_factor;
+  }
+  return factor;
+}
 
 }  // namespace kestrel::cells

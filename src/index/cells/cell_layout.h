@@ -1,7 +1,6 @@
 // Divides nodes into k-means cells, and cells into groups. Deterministic.
 #pragma once
 
-#include "cells/nodes/node_set.h"
 #include "index/graph/clustering.h"
 
 namespace kestrel::cells {
@@ -17,16 +16,19 @@ struct LayoutOptions {
   std::size_t thread_count = 1;
 };
 
-struct CellGroup {
-  std::vector<graph::Cluster> cells;  // None is empty.
+struct CellLayout {
+  Vector centroid;       // Any point near the nodes, such as their mean.
+  graph::Cluster nodes;  // Not empty.
+};
+
+struct GroupLayout {
+  std::vector<CellLayout> cells;  // Not empty.
   bool holds_outliers = false;
 };
 
-// Returns groups that hold each of `nodes` once.
-std::vector<CellGroup> arrange_cells(const NodeSet& set, std::span<const std::uint32_t> nodes,
-                                     const LayoutOptions& options);
-
-// Returns the mean of the nodes' unit vectors, in the basis of simd::rotate_vector.
-Vector compute_mean(const NodeSet& set, std::span<const std::uint32_t> nodes);
+// Returns groups that hold each of `nodes` once. `vectors` is indexed by node.
+std::vector<GroupLayout> arrange_cells(std::span<const simd::Int8Vector> vectors,
+                                       std::span<const std::uint32_t> nodes,
+                                       const LayoutOptions& options);
 
 }  // namespace kestrel::cells

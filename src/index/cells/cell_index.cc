@@ -1,0 +1,435 @@
+#include "index/cells/cell_index.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/parallel.h"
+#include "index/cells/vector_math.h"
+
+namespace kestrel::cells {
+namespace {
+
+constexpr std::size_t kMaxExtentSize = kMaxExtentTileCount * kTileSize;
+
+// Returns the lowest code whose radius is at least `radius`.
+std::uint8_t encode_radius(float radius) {
+  int code = UINT8_MAX;
+  for (int step = 128; step > 0; step /= 2) code -= decode_radius(code - step) >= radius ? step : 0;
+  return code;
+}
+
+std::size_t count_tiles(std::size_t node_count) { return (node_count + kTileSize - 1) / kTileSize; }
+
+// A cell grows by an eighth, so that both its extents and its free slots are few.
+constexpr std::size_t kGrowthDivisor = 8;
+
+// Bounds the tiles, and so the extents, that appends add. Removals can leave a cell's slots unused.
+std::size_t count_spare_tiles(const CellCounts& counts, const CellOptions& options) {
+  if (options.max_appended_count == 0) return 0;
+  return 2 * count_tiles(options.max_appended_count) + counts.cell_count * kMaxExtentTileCount;
+}
+
+// Stores a value that searches may be reading, where both the old and the new one are valid.
+// Kernels read such values with vector loads, which cannot be declared atomic.
+template <typename T>
+[[gnu::noinline, gnu::no_sanitize("thread")]] void store_racy(T& target,
+                                                              std::type_identity_t<T> value) {
+  *static_cast<volatile T*>(&target) = value;
+}
+
+template <typename T>
+void store_shared(T& target, std::type_identity_t<T> value) {
+  std::atomic_ref(target).store(value, std::memory_order_release);
+}
+
+}  // namespace
+
+void CentroidTable::add_centroid(const Vector& mean) {
+  const std::size_t index = codes.size();
+  codes.push_back(encode_direction(mean));
+  shapes.push_back({.scale = view_column(mean).cwiseAbs().maxCoeff() / 127});
+  shapes[index].norm = view_column(get_centroid(index)).norm();
+}
+
+Vector CentroidTable::get_centroid(std::size_t index) const {
+  Vector centroid;
+  std::ranges::copy(codes[index], centroid.begin());
+  view_column(centroid) *= shapes[index].scale;
+  return centroid;
+}
+
+void CentroidTable::compute_distances(const simd::Int16Query& query, std::size_t first,
+                                      std::size_t count, float* squared_distances) const {
+  simd::compute_cosines(query, &codes[first], kDimension, count, squared_distances);
+  for (std::size_t rank = 0; rank < count; ++rank) {
+    const float norm = shapes[first + rank].norm;
+    squared_distances[rank] = 1 + norm * (norm - 2 * squared_distances[rank]);
+  }
+}
+
+struct CellIndex::EncodedNode {
+  std::uint32_t node;
+  std::uint16_t owner;
+  std::uint64_t signs = 0;
+  // Over the node's photos, as seen from the cell's centroid.
+  float min_radius = 2;
+  float max_radius = 0;
+  float min_cosine = 1;
+  float max_group_radius = 0;
+};
+
+CellIndex::EncodedNode CellIndex::encode_node(std::uint32_t node, const NodeShape& shape,
+                                              const Vector& cell_centroid,
+                                              const Vector& group_centroid) const {
+  EncodedNode encoded{node, shape.owner};
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    encoded.signs |= std::uint64_t{shape.vector[axis] < cell_centroid[axis]} << axis;
+  encoded.signs = shape.signs.value_or(encoded.signs);
+  Column sign_vector;
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    sign_vector[axis] = 0.125F - 0.25F * static_cast<float>(encoded.signs >> axis & 1);
+  for (const Vector& photo : shape.photos) {
+    const auto point = view_column(photo);
+    const Column offset = point - view_column(cell_centroid);
+    const float radius = offset.norm();
+    encoded.min_radius = std::min(encoded.min_radius, radius);
+    encoded.max_radius = std::max(encoded.max_radius, radius);
+    encoded.min_cosine =
+        std::min(encoded.min_cosine, offset.dot(sign_vector) / std::max(radius, 1e-9F));
+    encoded.max_group_radius =
+        std::max(encoded.max_group_radius, (point - view_column(group_centroid)).norm());
+  }
+  return encoded;
+}
+
+template <typename Visit>
+void CellIndex::visit_extents(std::uint32_t cell, const Visit& visit) const {
+  std::uint32_t extent = cell;
+  while (visit(extent) && (extent = load_shared(extents[extent].next_extent)) != 0) {
+  }
+}
+
+void CellIndex::allocate_tiles(std::size_t node_count, Extent& extent) {
+  const std::size_t tile_count =
+      count_tiles(std::clamp<std::size_t>(node_count, 1, kMaxExtentSize));
+  extent.first_tile = tiles.size();
+  extent.capacity = tile_count * kTileSize;
+  std::ranges::fill(extent.min_radii, UINT8_MAX);
+  std::ranges::fill(extent.min_cosines, INT8_MAX);
+  const std::size_t slot_count = get_slot_count() + extent.capacity;
+  if (has_node_ranges) {
+    node_ranges.resize(slot_count / kTileSize);
+  } else {
+    slot_nodes.resize(slot_count);
+    std::fill_n(&slot_nodes[get_slot_count()], extent.capacity, kNoNode);
+  }
+  if (has_owners) slot_owners.resize(slot_count);
+  tiles.resize(slot_count / kTileSize);
+}
+
+std::uint32_t CellIndex::add_extent(std::size_t node_count, Extent& extent) {
+  const std::size_t index = extents.size();
+  extents.resize(index + 1);
+  allocate_tiles(node_count, extents[index]);
+  store_shared(extent.next_extent, index);
+  return index;
+}
+
+void CellIndex::store_node(const EncodedNode& node, const SlotLocation& location) {
+  Extent& extent = extents[location.extent];
+  const std::size_t slot = location.slot;
+  const std::size_t rank = slot / kTileSize - extent.first_tile;
+  for (std::size_t row = 0; row < kDimension / 8; ++row)
+    store_racy(tiles[slot / kTileSize].bytes[row][slot % kTileSize], node.signs >> 8 * row);
+  if (has_owners) store_racy(slot_owners[slot], node.owner);
+
+  const auto raise_bound = [](auto& bound, auto value) {
+    if (value > bound) store_racy(bound, value);
+  };
+  const auto lower_bound = [](auto& bound, int value) {
+    if (value < bound) store_racy(bound, value);
+  };
+  raise_bound(extent.max_radii[rank], encode_radius(node.max_radius));
+  lower_bound(extent.min_radii[rank], std::max(encode_radius(node.min_radius) - 1, 0));
+  lower_bound(extent.min_cosines[rank],
+              std::max(static_cast<int>(std::floor(node.min_cosine * 127 - 1e-3F)), -127));
+  raise_bound(cell_centroids.shapes[location.cell].max_radius,
+              decode_radius(extent.max_radii[rank]));
+  raise_bound(group_centroids.shapes[location.group].max_radius, node.max_group_radius);
+
+  if (!has_node_ranges) {
+    store_shared(slot_nodes[slot], node.node);
+  } else {
+    const std::uint32_t last_rank = slot % kTileSize;
+    NodeRange& range = node_ranges[slot / kTileSize];
+    KESTREL_CHECK(last_rank == 0 || node.node == range.first_node + last_rank,
+                  "node={} does not follow its predecessor", node.node);
+    range = {node.node - last_rank, last_rank};
+  }
+  store_shared(extent.node_count, std::max<std::uint32_t>(
+                                      extent.node_count, slot + 1 - extent.first_tile * kTileSize));
+}
+
+Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
+                             const NodeReader& read_nodes, std::size_t shell_count) {
+  const Vector group_centroid = group_centroids.get_centroid(group);
+  std::vector<NodeShape> shapes;
+  std::vector<EncodedNode> nodes;
+  for (std::uint32_t rank = 0; rank < layout.cells.size(); ++rank) {
+    const graph::Cluster& members = layout.cells[rank].nodes;
+    if (members.empty()) continue;
+    const std::uint32_t cell = groups[group].first_cell + rank;
+    const Vector cell_centroid = cell_centroids.get_centroid(cell);
+    shapes.resize(std::max(shapes.size(), members.size()));
+    RETURN_IF_ERROR(read_nodes(members, std::span(shapes).first(members.size())));
+    nodes.clear();
+    for (std::size_t member = 0; member < members.size(); ++member)
+      nodes.push_back(encode_node(members[member], shapes[member], cell_centroid, group_centroid));
+    if (shell_count > 0) {
+      std::ranges::stable_sort(nodes, std::greater(), &EncodedNode::max_radius);
+      const std::size_t shell_size = (nodes.size() / kTileSize / shell_count + 1) * kTileSize;
+      for (std::size_t begin = 0; begin < nodes.size(); begin += shell_size) {
+        std::ranges::stable_sort(
+            std::span(nodes).subspan(begin, std::min(shell_size, nodes.size() - begin)), {},
+            &EncodedNode::min_cosine);
+      }
+    }
+    SlotLocation location{group, cell, cell, static_cast<std::uint32_t>(get_slot(cell, 0))};
+    for (const EncodedNode& node : nodes) {
+      const Extent& extent = extents[location.extent];
+      if (extent.node_count == extent.capacity) location.extent = extent.next_extent;
+      store_node(node, location);
+      ++location.slot;
+    }
+    node_count_ += nodes.size();
+  }
+  return {};
+}
+
+CellIndex::CellIndex(const CellCounts& counts, const CellOptions& options)
+    : has_node_ranges(options.has_node_ranges),
+      has_owners(options.has_owners),
+      near_group_count(options.near_group_count),
+      base_cell_rank(options.base_cell_rank),
+      groups(counts.group_count),
+      group_centroids(counts.group_count),
+      cell_centroids(counts.cell_count),
+      extents(counts.extent_count + count_spare_tiles(counts, options)),
+      tiles(counts.tile_count + count_spare_tiles(counts, options)),
+      slot_nodes(has_node_ranges ? 0 : tiles.capacity() * kTileSize),
+      node_ranges(has_node_ranges ? tiles.capacity() : 0),
+      slot_owners(has_owners ? tiles.capacity() * kTileSize : 0) {}
+
+CellCounts CellIndex::get_counts() const {
+  const auto get_size = [](const auto& array) { return static_cast<std::uint32_t>(array.size()); };
+  return {get_size(groups), get_size(cell_centroids.codes), get_size(extents), get_size(tiles)};
+}
+
+Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout> layout,
+                                                    const NodeReader& read_nodes,
+                                                    const CellOptions& options) {
+  // Appends need a cell. Its centroid is the origin.
+  const GroupLayout empty_group{.cells = std::vector<CellLayout>(1)};
+  if (layout.empty()) layout = {&empty_group, 1};
+  CellCounts counts{.group_count = static_cast<std::uint32_t>(layout.size())};
+  for (const GroupLayout& group : layout) {
+    for (const CellLayout& cell : group.cells) {
+      const std::size_t tile_count = std::max<std::size_t>(count_tiles(cell.nodes.size()), 1);
+      ++counts.cell_count;
+      counts.extent_count += (tile_count + kMaxExtentTileCount - 1) / kMaxExtentTileCount;
+      counts.tile_count += tile_count;
+    }
+  }
+  auto index = std::make_unique<CellIndex>(counts, options);
+  index->extents.resize(counts.cell_count);
+  std::uint32_t cell_index = 0;
+  for (const GroupLayout& group : layout) {
+    index->groups.push_back({cell_index, static_cast<std::uint32_t>(group.cells.size()),
+                             group.holds_outliers ? 1U : 0U});
+    Column sum = Column::Zero();
+    std::size_t node_count = 0;
+    for (const CellLayout& cell : group.cells) {
+      index->cell_centroids.add_centroid(cell.centroid);
+      sum += view_column(cell.centroid) * cell.nodes.size();
+      node_count += cell.nodes.size();
+      std::uint32_t extent = cell_index++;
+      index->allocate_tiles(cell.nodes.size(), index->extents[extent]);
+      for (std::size_t begin = kMaxExtentSize; begin < cell.nodes.size(); begin += kMaxExtentSize)
+        extent = index->add_extent(cell.nodes.size() - begin, index->extents[extent]);
+    }
+    index->group_centroids.add_centroid(
+        convert_to_vector(sum / std::max<std::size_t>(node_count, 1)));
+  }
+  std::vector<Status> statuses(layout.size());
+  run_in_parallel(options.thread_count, layout.size(), 1, [&](auto group, auto, auto) {
+    statuses[group] = index->fill_group(group, layout[group], read_nodes,
+                                        options.has_node_ranges ? 0 : options.shell_count);
+  });
+  for (const Status& status : statuses) RETURN_IF_ERROR(status);
+  return index;
+}
+
+Status CellIndex::finish_load(std::size_t node_limit) {
+  const CellCounts counts = get_counts();
+  bool is_valid = group_centroids.codes.size() == counts.group_count &&
+                  group_centroids.shapes.size() == counts.group_count &&
+                  cell_centroids.shapes.size() == counts.cell_count &&
+                  counts.extent_count >= counts.cell_count &&
+                  slot_nodes.size() == (has_node_ranges ? 0 : get_slot_count()) &&
+                  node_ranges.size() == (has_node_ranges ? counts.tile_count : 0) &&
+                  slot_owners.size() == (has_owners ? get_slot_count() : 0) &&
+                  counts.group_count > 0;
+  std::size_t cell_count = 0;
+  for (const Group& group : groups.get_span()) {
+    is_valid &= group.first_cell == cell_count && group.cell_count > 0 && group.holds_outliers <= 1;
+    cell_count += group.cell_count;
+  }
+  is_valid &= cell_count == counts.cell_count;
+  for (std::size_t index = 0; index < counts.extent_count; ++index) {
+    const Extent& extent = extents[index];
+    is_valid &= extent.node_count <= extent.capacity && extent.capacity <= kMaxExtentSize &&
+                extent.first_tile + count_tiles(extent.capacity) <= counts.tile_count &&
+                (extent.next_extent == 0 ||
+                 (extent.next_extent > index && extent.next_extent < counts.extent_count));
+  }
+  std::size_t node_count = 0;
+  for (std::size_t slot = 0; is_valid && slot < get_slot_count(); ++slot) {
+    const std::uint32_t node = get_node(slot);
+    is_valid = node == kNoNode || node < node_limit;
+    node_count += node != kNoNode ? 1 : 0;
+  }
+  node_count_ = node_count;
+  if (is_valid) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "inconsistent cells: group_count={} cell_count={} tile_count={} node_limit={}",
+                    counts.group_count, counts.cell_count, counts.tile_count, node_limit);
+}
+
+std::vector<SlotLocation> CellIndex::find_near_cells(const Vector& vector,
+                                                     std::size_t cell_count) const {
+  constexpr std::size_t kSearchedGroupCount = 8;
+  const simd::Int16Query query = simd::widen_to_query(encode_direction(vector));
+  std::vector<float> distances(groups.size());
+  group_centroids.compute_distances(query, 0, groups.size(), distances.data());
+  graph::Cluster near_groups = graph::make_full_cluster(groups.size());
+  const std::size_t searched_count = std::min(kSearchedGroupCount, groups.size());
+  std::ranges::partial_sort(near_groups, near_groups.begin() + searched_count, {},
+                            [&](std::uint32_t group) { return distances[group]; });
+  std::vector<std::tuple<float, std::uint32_t, std::uint32_t>> cells;
+  for (const std::uint32_t group : std::span(near_groups).first(searched_count)) {
+    distances.resize(groups[group].cell_count);
+    cell_centroids.compute_distances(query, groups[group].first_cell, distances.size(),
+                                     distances.data());
+    for (std::uint32_t rank = 0; rank < distances.size(); ++rank)
+      cells.emplace_back(distances[rank], group, groups[group].first_cell + rank);
+  }
+  cell_count = std::min(cell_count, cells.size());
+  std::ranges::partial_sort(cells, cells.begin() + cell_count);
+  std::vector<SlotLocation> locations;
+  for (const auto& [distance, group, cell] : std::span(cells).first(cell_count))
+    locations.push_back({group, cell, cell});
+  return locations;
+}
+
+std::optional<SlotLocation> CellIndex::find_slot(SlotLocation location, std::uint32_t node) const {
+  std::optional<SlotLocation> result;
+  visit_extents(location.cell, [&](std::uint32_t extent) {
+    const std::uint32_t* begin = &slot_nodes[extents[extent].first_tile * kTileSize];
+    const std::uint32_t* end = begin + extents[extent].capacity;
+    const std::uint32_t* slot = std::find(begin, end, node);
+    if (slot != end)
+      result = {location.group, location.cell, extent,
+                static_cast<std::uint32_t>(slot - slot_nodes.data())};
+    return slot == end;
+  });
+  return result;
+}
+
+std::uint32_t CellIndex::append_node(std::uint32_t node, const NodeShape& shape) {
+  KESTREL_CHECK(!has_node_ranges, "the index is immutable");
+  SlotLocation location = find_near_cells(shape.vector, 1)[0];
+  if (const auto free_slot = find_slot(location, kNoNode)) {
+    location = *free_slot;
+  } else {
+    std::size_t slot_count = 0;
+    visit_extents(location.cell, [&](std::uint32_t extent) {
+      slot_count += extents[extent].capacity;
+      location.extent = extent;
+      return true;
+    });
+    location.extent = add_extent(slot_count / kGrowthDivisor, extents[location.extent]);
+    location.slot = extents[location.extent].first_tile * kTileSize;
+  }
+  store_node(encode_node(node, shape, cell_centroids.get_centroid(location.cell),
+                         group_centroids.get_centroid(location.group)),
+             location);
+  ++node_count_;
+  ++appended_count_;
+  return location.slot;
+}
+
+void CellIndex::widen_node(std::uint32_t node, const NodeShape& shape) {
+  constexpr std::size_t kSearchedCellCount = 16;
+  KESTREL_CHECK(!has_node_ranges, "the index is immutable");
+  std::optional<SlotLocation> location;
+  for (const SlotLocation& cell : find_near_cells(shape.vector, kSearchedCellCount)) {
+    if (!location) location = find_slot(cell, node);
+  }
+  if (!location) location = locate_nodes({&node, 1})[0];
+  KESTREL_CHECK(location.has_value(), "node={} has no slot", node);
+  NodeShape stored_shape = shape;
+  stored_shape.signs = get_signs(location->slot);
+  store_node(encode_node(node, stored_shape, cell_centroids.get_centroid(location->cell),
+                         group_centroids.get_centroid(location->group)),
+             *location);
+}
+
+void CellIndex::remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed) {
+  KESTREL_CHECK(!has_node_ranges, "the index is immutable");
+  for (std::uint32_t& node : std::span(slot_nodes.data(), slot_nodes.size())) {
+    if (node == kNoNode || !is_removed(node)) continue;
+    store_shared(node, kNoNode);
+    --node_count_;
+  }
+}
+
+std::uint64_t CellIndex::get_signs(std::size_t slot) const {
+  std::uint64_t signs = 0;
+  for (std::size_t row = 0; row < kDimension / 8; ++row)
+    signs |= std::uint64_t{tiles[slot / kTileSize].bytes[row][slot % kTileSize]} << 8 * row;
+  return signs;
+}
+
+std::vector<std::optional<SlotLocation>> CellIndex::locate_nodes(
+    std::span<const std::uint32_t> nodes) const {
+  absl::flat_hash_map<std::uint32_t, std::optional<SlotLocation>> locations;
+  std::vector<bool> is_listed(nodes.empty() ? 0 : std::ranges::max(nodes) + 1);
+  for (const std::uint32_t node : nodes) is_listed[node] = true;
+  for (std::uint32_t group = 0; group < groups.size(); ++group) {
+    for (std::uint32_t rank = 0; rank < groups[group].cell_count; ++rank) {
+      const std::uint32_t cell = groups[group].first_cell + rank;
+      visit_extents(cell, [&](std::uint32_t extent) {
+        const std::uint32_t begin = extents[extent].first_tile * kTileSize;
+        const std::uint32_t end = begin + load_shared(extents[extent].node_count);
+        for (std::uint32_t slot = begin; slot < end; ++slot) {
+          const std::uint32_t node = get_node(slot);
+          if (node < is_listed.size() && is_listed[node])
+            locations[node] = {group, cell, extent, slot};
+        }
+        return true;
+      });
+    }
+  }
+  std::vector<std::optional<SlotLocation>> result(nodes.size());
+  std::ranges::transform(nodes, result.begin(),
+                         [&](std::uint32_t node) { return locations[node]; });
+  return result;
+}
+
+std::size_t CellIndex::get_memory_bytes() const {
+  std::size_t byte_count = 0;
+  const_cast<CellIndex*>(this)->visit_arrays(
+      [&](const auto& array) { byte_count += array.get_memory_bytes(); });
+  return byte_count;
+}
+
+}  // namespace kestrel::cells

@@ -1,0 +1,202 @@
+// Groups of k-means cells, whose nodes are sign codes in tiles. Both tiers keep one per index.
+//
+// A node is a few similar photos, and is known here only by its number. Every radius and cosine is
+// a true bound on the photos, whatever the centroids and signs are, so appending needs no training.
+// All vectors are in one orthonormal basis that the tier chooses, such as simd::rotate_vector's.
+//
+// One writer at a time calls the non-const methods, and any threads search meanwhile without a
+// lock. Bounds only widen, and a slot's node is stored last. So a search that overlaps a write
+// finds every node that was added before it began, and may find the later ones.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "index/cells/cell_layout.h"
+#include "index/cells/tile_kernels.h"
+#include "index/simd/growing_array.h"
+
+namespace kestrel::cells {
+
+// Marks an unused slot.
+inline constexpr std::uint32_t kNoNode = UINT32_MAX;
+inline constexpr std::size_t kOwnerCount = 1 << 16;
+
+struct NodeShape {
+  Vector vector;               // Its offset from the centroid gives the signs.
+  std::vector<Vector> photos;  // The unit vectors whose scores a search reports. May be empty.
+  std::uint16_t owner = 0;     // See NodeFilter::visible_owners.
+  // Replaces the signs of `vector`. Bit i is set if component i of the offset is negative.
+  std::optional<std::uint64_t> signs;
+};
+
+// Assigns the shapes of one cell's nodes. `shapes` holds earlier values. Threads call it at once.
+using NodeReader =
+    std::function<Status(std::span<const std::uint32_t> nodes, std::span<NodeShape> shapes)>;
+
+struct CellOptions {
+  // The number of ranges of radii in a cell. Within each, the nodes are ordered by their cosine, so
+  // that those of a tile have similar bounds. 0 keeps the order of the layout.
+  std::size_t shell_count = 2;
+  // The nodes of each cell have consecutive numbers below 2^28 and keep their order, which saves 4
+  // bytes per node. Such an index is immutable.
+  bool has_node_ranges = false;
+  bool has_owners = true;
+  // Every search considers the cells of this many nearest groups, in the order of their distance.
+  std::size_t near_group_count = 12;
+  // The base distance is that of the cell with this rank among them. It varies less than the
+  // lowest.
+  std::size_t base_cell_rank = 3;
+  // Reserves address space for this many appended nodes, less the removed ones.
+  std::size_t max_appended_count = 0;
+  std::size_t thread_count = 1;
+};
+
+struct CentroidShape {
+  float scale;  // The centroid is this multiple of its code.
+  float norm;
+  float max_radius;  // Of the photos around it.
+};
+
+class CentroidTable {
+ public:
+  explicit CentroidTable(std::size_t capacity) : codes(capacity), shapes(capacity) {}
+
+  void add_centroid(const Vector& mean);
+  Vector get_centroid(std::size_t index) const;
+  // Writes the squared distances of `query` and the centroids [first, first + count).
+  void compute_distances(const simd::Int16Query& query, std::size_t first, std::size_t count,
+                         float* squared_distances) const;
+
+  simd::GrowingArray<simd::Int8Vector> codes;
+  simd::GrowingArray<CentroidShape> shapes;
+};
+
+struct Group {
+  std::uint32_t first_cell;
+  std::uint32_t cell_count;
+  std::uint32_t holds_outliers;  // 0 or 1. Searches apply only true bounds to such a group.
+};
+
+// The nodes of one tile, with CellOptions::has_node_ranges.
+struct NodeRange {
+  std::uint32_t first_node : 28;
+  std::uint32_t last_rank : 4;
+};
+
+struct SlotLocation {
+  std::uint32_t group;
+  std::uint32_t cell;
+  std::uint32_t extent;
+  std::uint32_t slot;
+};
+
+// The sizes that an index reserves. Stored as is.
+struct CellCounts {
+  std::uint32_t group_count;
+  std::uint32_t cell_count;
+  std::uint32_t extent_count;
+  std::uint32_t tile_count;
+};
+
+class CellIndex {
+ public:
+  // `layout` is the result of arrange_cells, or the tier's own cells. It may be empty. Returns the
+  // first error of `read_nodes`. Deterministic.
+  static Result<std::unique_ptr<CellIndex>> build(std::span<const GroupLayout> layout,
+                                                  const NodeReader& read_nodes,
+                                                  const CellOptions& options);
+
+  // Makes an index without elements, for a file's arrays. See visit_arrays.
+  CellIndex(const CellCounts& counts, const CellOptions& options);
+  CellCounts get_counts() const;
+  // Calls visit(simd::GrowingArray&) for each array, in the order of the file formats. After
+  // reading them, call finish_load.
+  template <typename Visit>
+  void visit_arrays(const Visit& visit) {
+    const auto visit_each = [&](auto&... arrays) { (visit(arrays), ...); };
+    visit_each(groups, group_centroids.codes, group_centroids.shapes, cell_centroids.codes,
+               cell_centroids.shapes, extents, tiles, slot_nodes, node_ranges, slot_owners);
+  }
+  // Returns kDataLoss unless the arrays agree with each other, and all nodes are below
+  // `node_limit`.
+  Status finish_load(std::size_t node_limit);
+
+  // Adds a node to a near cell, and returns its slot, which may be that of a removed node.
+  std::uint32_t append_node(std::uint32_t node, const NodeShape& shape);
+  // Widens the bounds for the photos that have joined a node, and sets its owner.
+  void widen_node(std::uint32_t node, const NodeShape& shape);
+  // Frees the slots of the nodes that `is_removed` accepts. It reads 4 bytes per slot. Searches
+  // that have begun may still pass on those nodes.
+  void remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed);
+
+  std::size_t get_node_count() const { return node_count_; }
+  // Since the build or the load. Rebuild the index once it exceeds half of the nodes.
+  std::size_t get_appended_count() const { return appended_count_; }
+  std::size_t get_slot_count() const { return tiles.size() * kTileSize; }
+  std::size_t get_memory_bytes() const;
+
+  // Returns kNoNode for an unused slot.
+  std::uint32_t get_node(std::size_t slot) const {
+    if (!has_node_ranges) return load_shared(slot_nodes[slot]);
+    const NodeRange range = node_ranges[slot / kTileSize];
+    return slot % kTileSize <= range.last_rank ? range.first_node + slot % kTileSize : kNoNode;
+  }
+  // The slot of a cell's node by its rank in the layout. Requires has_node_ranges.
+  std::size_t get_slot(std::uint32_t cell, std::uint32_t rank) const {
+    return std::size_t{extents[cell].first_tile} * kTileSize + rank;
+  }
+  // See NodeShape::signs.
+  std::uint64_t get_signs(std::size_t slot) const;
+  // Returns the location of each of `nodes`, if it has one. It reads every slot.
+  std::vector<std::optional<SlotLocation>> locate_nodes(std::span<const std::uint32_t> nodes) const;
+  // Borrows `query`.
+  CellOffset get_offset(const Vector& query, std::uint32_t cell, float squared_distance) const {
+    return {query.data(), cell_centroids.codes[cell].data(), cell_centroids.shapes[cell].scale,
+            squared_distance};
+  }
+
+  template <typename T>
+  static T load_shared(const T& value) {
+    return std::atomic_ref(const_cast<T&>(value)).load(std::memory_order_acquire);
+  }
+
+  const bool has_node_ranges;
+  const bool has_owners;
+  const std::size_t near_group_count;
+  const std::size_t base_cell_rank;
+  simd::GrowingArray<Group> groups;
+  CentroidTable group_centroids;
+  CentroidTable cell_centroids;
+  // Extent i is the first one of cell i. The later extents follow those of all cells.
+  simd::GrowingArray<Extent> extents;
+  simd::GrowingArray<SignTile> tiles;
+  // One of the next two is empty.
+  simd::GrowingArray<std::uint32_t> slot_nodes;
+  simd::GrowingArray<NodeRange> node_ranges;
+  simd::GrowingArray<std::uint16_t> slot_owners;  // Empty without has_owners.
+
+ private:
+  struct EncodedNode;
+
+  // Calls visit(extent_index) for each extent of `cell`, until it returns false.
+  template <typename Visit>
+  void visit_extents(std::uint32_t cell, const Visit& visit) const;
+  // Returns the locations of the first slots of the `cell_count` cells nearest to `vector`.
+  std::vector<SlotLocation> find_near_cells(const Vector& vector, std::size_t cell_count) const;
+  std::optional<SlotLocation> find_slot(SlotLocation location, std::uint32_t node) const;
+  EncodedNode encode_node(std::uint32_t node, const NodeShape& shape, const Vector& cell_centroid,
+                          const Vector& group_centroid) const;
+  // Assigns new tiles for `node_count` nodes, at most a full extent.
+  void allocate_tiles(std::size_t node_count, Extent& extent);
+  // Links a new extent after `extent`, and returns its index.
+  std::uint32_t add_extent(std::size_t node_count, Extent& extent);
+  void store_node(const EncodedNode& node, const SlotLocation& location);
+  Status fill_group(std::uint32_t group, const GroupLayout& layout, const NodeReader& read_nodes,
+                    std::size_t shell_count);
+
+  std::atomic<std::size_t> node_count_ = 0;
+  std::atomic<std::size_t> appended_count_ = 0;
+};
+
+}  // namespace kestrel::cells
