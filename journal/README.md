@@ -14,6 +14,7 @@ are single runs on a loaded machine, and show only large effects.
 - [crowded-groups](crowded-groups.md): Originals among reposts, later pages and category filters
 - [named-merchants](named-merchants.md): Lists by region for searches of large merchants
 - [hot-alternatives](hot-alternatives.md): Profile and roofline; scanning cells and codes on edges, both rejected
+- [sampled-free-slots](sampled-free-slots.md): A race in the estimate of a walk's work
 - [bulk-builder](bulk-builder.md): Building graphs from overlapping leaves
 - [large-builds](large-builds.md): The time and memory of a large hot build
 - [peers](peers.md): Comparing fairly with published libraries

@@ -132,12 +132,11 @@ index::WorkUnits GraphSearch::predict_remaining_work() {
   const std::size_t node_count = layer.nodes.size();
   const std::size_t sample_count =
       std::min(kMaxSampledNodeCount, node_count / kNodesPerSampledNode + 1);
-  std::array<std::uint32_t, kMaxSampledNodeCount> indexes;
-  std::array<float, kMaxSampledNodeCount> cosines;
-  for (std::size_t rank = 0; rank < sample_count; ++rank)
-    indexes[rank] = rank * node_count / sample_count;
-  simd::gather_cosines(matcher_.get_components(), layer.vectors.data(),
-                       {indexes.data(), sample_count}, cosines.data());
+  std::array<float, kMaxSampledNodeCount> cosines;  // NaN for a free slot, which counts as far.
+  for (std::size_t rank = 0; rank < sample_count; ++rank) {
+    layer.compute_cosines(matcher_.get_components(), rank * node_count / sample_count,
+                          {&cosines[rank], 1});
+  }
   matcher_.charge_work(sample_count * kVisitedNodeCost);
   const float edge_length = std::min(walk_->get_mean_edge_length(), limits_.bound);
   const float min_cosine = graph::convert_to_cosine(std::max(
