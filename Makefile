@@ -121,14 +121,9 @@ test-python-timed: build test-tools
 
 test-simulation: test-seeds test-mutants
 
-# Seed 878 of `replacement` is the strict expected failure of K43 in docs/known-issues.md.
 test-seeds: build-all
-	$(STAGE) sh -ec 'for simulation in log membership deletion cluster; do \
-	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done; \
-	    build/release/bin/simulate replacement --first-seed 1 --seeds 877; \
-	    build/release/bin/simulate replacement --first-seed 879 --seeds 122; \
-	    build/release/bin/simulate replacement --first-seed 878 --seeds 1 2>&1 | \
-	    grep "violation: the log did not recover"'
+	$(STAGE) sh -ec 'for simulation in log membership replacement deletion cluster; do \
+	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done'
 
 test-mutants: build-all
 	$(STAGE) /usr/bin/python3 tests/simulation/check_mutants.py

@@ -30,3 +30,17 @@ Release 0.4.0 reads only the fixed key, so leaders keep writing that below featu
 
 **Tests.** `NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted`, `AdvancesInABucketWithALowerVersionLimit`,
 `LateWriteOfAnEarlierLeaderDoesNotLowerIt` and `FixedMarkerKeyTest`.
+
+## An outdated copy with a corrupt marker was accepted
+
+A leader replaced a corrupt marker if its key was the current one. A copy of the store from the same term has that key too, so the
+log archived into it, and with `log.trim` could lose the chunks that only the current store had.
+
+| Option | Verdict |
+|---|---|
+| A new key for each update | Rejected. Each update would need a listing, which is slow among many deleted keys |
+| Every corrupt marker counts as outdated | Rejected. One bad sector would stop archiving until an operator acts |
+| A duplicate of each ordered marker, written second | **Chosen.** One more put every 2 s. It is read only if the marker is damaged, and replaces the comparison of keys |
+
+The log records a marker only once both objects are written, so the current store's duplicate is never behind. If both are damaged, the store counts as outdated.
+Tests: `OutdatedCopyWithADamagedMarkerIsNotAccepted`, `DamagedMarkerWithADamagedDuplicateNeedsAnOperator` and `test_outdated_copy_with_a_damaged_marker_gets_no_chunk`.

@@ -1,6 +1,7 @@
 """Restarts and changes of the log's voters, beside a store that is absent or an outdated copy."""
 
 import shutil
+import time
 
 import pytest
 
@@ -108,3 +109,23 @@ def test_outdated_copy_of_the_store_is_used_only_once_it_is_accepted(
     assert "outdated copy" in cluster.run_cli("recover-log", "--accept-data-loss")
     advance_marker(cluster)
     wait_until_healthy(cluster)
+
+
+def test_outdated_copy_with_a_damaged_marker_gets_no_chunk(start_cluster, tmp_path):
+    settings = {"log.trim": True, "log.chunk_kb": 4}
+    cluster = start_cluster(settings, ServedCluster, gateway=1, controller=1)
+    cluster.gateway.change_visibility([1], mode="public")
+    advance_marker(cluster)
+    copy_store(cluster, tmp_path / "copy")
+    advance_marker(cluster)
+    max(tmp_path.glob("copy/log/commit-markers/*[0-9]")).write_bytes(b"")
+    cluster.pause_nodes(*cluster.nodes)
+    swap_store(cluster, tmp_path / "copy")
+    copied_chunks = set(cluster.directory.glob("store/log/chunks/*"))
+    cluster.resume_nodes(*cluster.nodes)
+    for first_id in range(100, 1600, 100):
+        cluster.gateway.upload_images(make_images(range(first_id, first_id + 100)))
+        time.sleep(1)
+    new_chunks = set(cluster.directory.glob("store/log/chunks/*")) - copied_chunks
+    assert not new_chunks
+    wait_for_problem(cluster, "store_error", "outdated copy")

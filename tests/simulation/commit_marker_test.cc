@@ -95,6 +95,7 @@ TEST_F(CommitMarkerTest, NoKeyExceedsItsWriteLimitAndOldKeysAreDeleted) {
   }
   ASSERT_THAT(list_markers(), SizeIs(2));
   EXPECT_GT(list_markers().front().key, first_key);
+  EXPECT_THAT(list_markers(log::kDuplicateMarkerKeyPrefix), SizeIs(2));
 }
 
 TEST_F(CommitMarkerTest, AdvancesInABucketWithALowerVersionLimit) {
@@ -161,20 +162,33 @@ TEST_F(CommitMarkerTest, LeaderLeavesAnOutdatedCopyUnchangedUntilItIsAccepted) {
   EXPECT_EQ(read_marked_entry(), copied_entry);
 }
 
-TEST_F(CommitMarkerTest, OnlyTheKeyOfADamagedMarkerShowsAnOutdatedCopy) {
+TEST_F(CommitMarkerTest, OutdatedCopyWithADamagedMarkerIsNotAccepted) {
   for (const bool has_later_key : {false, true}) {
     const std::string key = list_markers().back().key;
     const auto use_copy = log.store->capture_copy();
     if (has_later_key) log.crash_replica(a);
     commit_and_mark(2);
+    const auto use_current_store = log.store->capture_copy();
     use_copy();
     ASSERT_OK(log.store->put_object(key, ""));
     commit_and_mark(2);
-    // A documented limit: within one key, the copy looks like a current store with a damaged
-    // marker.
-    EXPECT_EQ(get_driver(log.find_leader()).get_status().is_store_outdated, has_later_key);
-    EXPECT_EQ(list_markers().back().key == key, has_later_key);
+    EXPECT_TRUE(get_driver(log.find_leader()).get_status().is_store_outdated);
+    EXPECT_EQ(list_markers().back().key, key);
+    use_current_store();
+    commit_and_mark();
+    EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
   }
+}
+
+TEST_F(CommitMarkerTest, DamagedMarkerWithADamagedDuplicateNeedsAnOperator) {
+  commit_and_mark();
+  for (const char* prefix : {log::kOrderedMarkerKeyPrefix, log::kDuplicateMarkerKeyPrefix})
+    ASSERT_OK(log.store->put_object(list_markers(prefix).back().key, ""));
+  commit_and_mark(2);
+  ASSERT_TRUE(get_driver(a).get_status().is_store_outdated);
+  get_driver(a).force_recovery();
+  commit_and_mark();
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
 }
 
 TEST_F(CommitMarkerTest, FullRestartDoesNotTrustAnOutdatedCopy) {
@@ -197,6 +211,29 @@ TEST_F(CommitMarkerTest, FullRestartDoesNotTrustAStoreThatHasLostIt) {
   for (const auto& object : list_markers()) ASSERT_OK(log.store->delete_object(object.key));
   restart_replicas();
   EXPECT_FALSE(commit_command());
+}
+
+// Earlier releases could give entry 1 the time 0, which is then the log's ID.
+TEST(LogWithIdZeroTest, RecoversFromAFullRestart) {
+  Scheduler scheduler(1);
+  SimulatedLog log(scheduler, 3, 0, {});
+  raft::wire::Entry entry;
+  entry.set_index(1);
+  entry.set_term(1);
+  *entry.mutable_configuration() = log.get_consensus(0).get_log().get_configuration();
+  for (const int index : {0, 1, 2}) {
+    log.crash_replica(index);
+    replica::Storage storage(
+        {.cluster_id = kClusterId, .file_system = &log.get_machine(index).disk});
+    ASSERT_OK(storage.load_state());
+    raft::WriteBatch batch;
+    batch.term = 1;
+    batch.clears_log_loss = true;
+    batch.entries = {std::make_shared<raft::wire::Entry>(entry)};
+    ASSERT_OK(storage.write_batch(batch));
+  }
+  for (const int index : {0, 1, 2}) log.start_replica(index);
+  EXPECT_TRUE(scheduler.run_until([&] { return log.get_commit_index() > 1; }, 5000));
 }
 
 struct FixedMarkerKeyTest : CommitMarkerTest {

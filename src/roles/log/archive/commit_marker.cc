@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "cluster/archive/envelope.h"
 #include "cluster/archive/log_marker.h"
 #include "io/store/directory_store.h"
@@ -24,6 +26,12 @@ std::string format_ordered_key_prefix(std::int64_t log_id) {
 
 std::string format_ordered_key(std::int64_t log_id, raft::Term term, std::uint64_t sequence) {
   return fmt::format("{}{:020}-{:020}", format_ordered_key_prefix(log_id), term, sequence);
+}
+
+// `key` is an ordered key, or a prefix of some.
+std::string format_duplicate_key(std::string_view key) {
+  return fmt::format("{}{}", kDuplicateMarkerKeyPrefix,
+                     key.substr(std::strlen(kOrderedMarkerKeyPrefix)));
 }
 
 Result<std::vector<std::string>> list_ordered_keys(store::ObjectStore& store, std::int64_t log_id) {
@@ -51,6 +59,17 @@ Result<raft::wire::CommitMarker> read_last_marker(store::ObjectStore& store, std
   if (!ordered_keys.empty()) return read_marker_object(store, ordered_keys.back());
   auto marker = read_marker_object(store, format_fixed_key(log_id));
   return absl::IsNotFound(marker.status()) ? raft::wire::CommitMarker() : marker;
+}
+
+// Returns an empty marker unless the last duplicate is intact.
+Result<raft::wire::CommitMarker> read_last_duplicate(store::ObjectStore& store,
+                                                     std::int64_t log_id) {
+  ASSIGN_OR_RETURN(const auto objects,
+                   store.list_objects(format_duplicate_key(format_ordered_key_prefix(log_id))));
+  if (objects.empty()) return raft::wire::CommitMarker();
+  auto marker = read_marker_object(store, objects.back().key);
+  const bool is_damaged = absl::IsDataLoss(marker.status()) || absl::IsUnknown(marker.status());
+  return is_damaged ? raft::wire::CommitMarker() : marker;
 }
 
 Status check_marker_is_current(const raft::wire::CommitMarker& marker,
@@ -88,7 +107,8 @@ Result<raft::wire::CommitMarker> read_commit_marker(store::ObjectStore& store,
 
 Status check_store_is_current(store::ObjectStore& store, const replica::ReplicaStatus& status) {
   if (status.min_marker_entry == raft::EntryId()) return {};
-  ASSIGN_OR_RETURN(const auto marker, read_commit_marker(store, status.tentative_log_id));
+  ASSIGN_OR_RETURN(const auto marker,
+                   read_commit_marker(store, status.tentative_log_id.value_or(0)));
   return check_marker_is_current(marker, status, store.get_url());
 }
 
@@ -100,7 +120,7 @@ Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
     const MutexLock lock(mutex_);
     pending_since_.reset();
   }
-  if (status.tentative_log_id == 0 || (!status.is_recovering && !may_write)) return {};
+  if (!status.tentative_log_id || (!status.is_recovering && !may_write)) return {};
   const std::pair request(status.marker_request_id, may_write);
   if (std::exchange(last_request_, request) == request && now < next_read_time_) return {};
   next_read_time_ = now + (may_write ? kUpdateInterval : kRecoveryReadInterval);
@@ -128,7 +148,7 @@ std::string CommitMarkerUpdater::get_problem(Clock::time_point now) const {
 
 Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, bool may_write,
                                           Clock::time_point now) {
-  const std::int64_t log_id = status.tentative_log_id;
+  const std::int64_t log_id = status.tentative_log_id.value_or(0);
   // A listing is slow in a bucket with many deleted keys, so a leader with a key does without.
   Result<raft::wire::CommitMarker> stored = absl::NotFoundError("");
   if (!own_key_.empty()) stored = read_marker_object(*store_, own_key_);
@@ -142,12 +162,11 @@ Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, 
   read_error_count_ = may_write && absl::IsUnknown(stored.status()) ? read_error_count_ + 1 : 0;
   const bool is_damaged =
       absl::IsDataLoss(stored.status()) || read_error_count_ > kMaxReadErrorCount;
-  // The key of a damaged marker can still show an outdated copy, which is as if it had none.
-  const std::string min_key =
-      std::max(written_key_, format_ordered_key(log_id, status.min_marker_entry.term, 0));
-  const bool is_key_outdated =
-      status.min_marker_entry != raft::EntryId() && (keys.empty() || keys.back() < min_key);
-  if (is_damaged && is_key_outdated) stored = raft::wire::CommitMarker();
+  // A damaged marker may be that of an outdated copy, unless its duplicate shows otherwise.
+  if (is_damaged && status.min_marker_entry != raft::EntryId()) {
+    ASSIGN_OR_RETURN(const auto duplicate, read_last_duplicate(*store_, log_id));
+    if (raft::get_entry_id(duplicate.entry()) < status.min_marker_entry) stored = duplicate;
+  }
   if (!may_write || stored.ok() || !is_damaged || !status.verified_marker_entry) {
     RETURN_IF_ERROR(stored.status());
     replica_.observe_commit_marker(log_id, {*stored, status.marker_request_id});
@@ -175,7 +194,7 @@ Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, 
 Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
                                          std::vector<std::string> stored_keys) {
   using enum raft::MarkerObservation::Source;
-  const std::int64_t log_id = status.tentative_log_id;
+  const std::int64_t log_id = status.tentative_log_id.value_or(0);
   if (own_key_.empty() && (status.uses_ordered_marker_keys || !stored_keys.empty())) {
     own_key_ = format_ordered_key(log_id, status.term, next_key_sequence_++);
     own_key_write_count_ = 0;
@@ -184,18 +203,19 @@ Status CommitMarkerUpdater::write_marker(const replica::ReplicaStatus& status,
   const raft::wire::CommitMarker marker = make_marker(status);
   written_entry_ = {};
   const std::uint64_t retry_count = store::get_thread_retry_count();
-  RETURN_IF_ERROR(store_->put_object(is_ordered ? own_key_ : format_fixed_key(log_id),
-                                     archive::encode_envelope(kMagic, marker)));
+  const std::string bytes = archive::encode_envelope(kMagic, marker);
+  RETURN_IF_ERROR(store_->put_object(is_ordered ? own_key_ : format_fixed_key(log_id), bytes));
+  if (is_ordered) RETURN_IF_ERROR(store_->put_object(format_duplicate_key(own_key_), bytes));
   const bool has_pending_attempt = store::get_thread_retry_count() != retry_count;
   written_entry_ = status.committed_entry;
-  written_key_ = own_key_;
   replica_.observe_commit_marker(log_id, {marker, status.marker_request_id,
                                           is_ordered ? kWriteOfOrderedKey : kWriteOfFixedKey});
 
   // The previous key stays, because a concurrent listing may have missed the new one.
   std::erase_if(stored_keys, [this](const std::string& key) { return key >= own_key_; });
   for (auto index = std::ssize(stored_keys) - 2; index >= 0; --index) {
-    const Status deletion = store_->delete_object(stored_keys[index]);
+    Status deletion = store_->delete_object(format_duplicate_key(stored_keys[index]));
+    if (deletion.ok()) deletion = store_->delete_object(stored_keys[index]);
     if (deletion.ok()) continue;
     spdlog::warn("cannot delete an old commit marker: {}", get_message(deletion));
     break;

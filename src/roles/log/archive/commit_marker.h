@@ -14,6 +14,8 @@
 namespace kestrel::log {
 
 inline constexpr const char* kOrderedMarkerKeyPrefix = "log/commit-markers/";
+// Each ordered marker is written again here, to tell a damaged marker from an outdated store.
+inline constexpr const char* kDuplicateMarkerKeyPrefix = "log/marker-duplicates/";
 
 // Returns an empty marker if the store has none, kDataLoss if it is corrupt, and kUnknown after an
 // I/O error.
@@ -55,9 +57,7 @@ class CommitMarkerUpdater {
   int read_error_count_ = 0;
   // The entry of the last write, unless that failed.
   raft::EntryId written_entry_;
-  // The last ordered key that was written.
-  std::string written_key_;
-  // The same, but empty if the next write needs a new one.
+  // The last ordered key that was written, or empty if the next write needs a new one.
   std::string own_key_;
   int own_key_write_count_ = 0;
   std::uint64_t next_key_sequence_ = 0;

@@ -70,7 +70,8 @@ void Consensus::advance_election() {
     is_vote_response_due_ = false;
     add_message(voted_for_).mutable_vote_response();
   }
-  if (is_majority(votes_)) {
+  // The time of entry 1 is the log's ID. Votes may be too old to show a majority's clocks.
+  if (is_majority(votes_) && (log_.get_last_index() > 0 || get_majority_time_ms() > 0)) {
     const bool needs_demoted_replica =
         !includes_majority(votes_, log_.get_configuration()) ||
         !find_replica(log_.get_configuration(), options_.name)->is_voter();

@@ -15,7 +15,7 @@ constexpr TimeMs kVoterTimeoutMs = 20'000;
 constexpr TimeMs kJoinTimeoutMs = 10'000;
 constexpr TimeMs kSettleTimeMs = 3000;
 
-// Replicas named by one letter, with instant disks and a network that takes one step.
+// Replicas named by one letter, with instant disks by default and a network that takes one step.
 class MembershipTest : public testing::Test {
  protected:
   struct Replica {
@@ -26,6 +26,8 @@ class MembershipTest : public testing::Test {
     bool has_lost_log = false;
     bool reaches_store = true;
     bool may_write_marker = true;
+    TimeMs write_latency_ms = 0;
+    std::optional<TimeMs> write_end_ms = std::nullopt;
   };
 
   // Replica "a" becomes the leader.
@@ -92,14 +94,20 @@ class MembershipTest : public testing::Test {
       const auto first = replica.entries.begin() + static_cast<int>(load.first_index - 1);
       replica.process->handle_loaded_entries(load, {first, replica.entries.end()});
     }
-    if (!output.write) return;
-    replica.term = output.write->term;
-    replica.has_lost_log &= !output.write->clears_log_loss;
-    for (const EntryPointer& entry : output.write->entries) {
+    if (output.write) store_batch(replica, *output.write);
+    if (replica.write_end_ms.value_or(INT64_MAX) > time_ms) return;
+    replica.write_end_ms.reset();
+    replica.process->handle_write_completed();
+  }
+
+  void store_batch(Replica& replica, const WriteBatch& batch) const {
+    replica.term = batch.term;
+    replica.has_lost_log &= !batch.clears_log_loss;
+    for (const EntryPointer& entry : batch.entries) {
       replica.entries.resize(entry->index() - 1);
       replica.entries.push_back(entry);
     }
-    replica.process->handle_write_completed();
+    replica.write_end_ms = time_ms + replica.write_latency_ms;
   }
 
   void run_step() {
@@ -203,6 +211,14 @@ class MembershipTest : public testing::Test {
   TimeMs clock_error_ms = 0;
   Incarnation incarnation = 0;
 };
+
+TEST_F(MembershipTest, SlowDiskOfTheFirstCandidateDoesNotGiveEntryOneTheTimeZero) {
+  // Its term is durable only after the clocks that came with the votes have expired.
+  replicas['a'].write_latency_ms = quorum_timeout_ms + 100;
+  start_cluster("abc");
+  run_for(kSettleTimeMs);
+  EXPECT_GT(replicas['b'].entries.at(0)->time_ms(), 0);
+}
 
 TEST_F(MembershipTest, AddedReplicaBecomesStandbyThenLearnerThenVoter) {
   start_cluster("abc");

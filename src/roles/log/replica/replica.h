@@ -90,8 +90,9 @@ struct ReplicaStatus {
   std::uint64_t term = 0;
   // See LogIdentity. 0 if it is not known yet.
   std::int64_t log_id = 0;
-  // The ID that the log has if its entry 1 is committed. 0 while it is empty.
-  std::int64_t tentative_log_id = 0;
+  // The ID that the log has if its entry 1 is committed. Unset while it is empty. It can be 0 if
+  // an earlier release created the log.
+  std::optional<std::int64_t> tentative_log_id;
   // With a log_id: a release before 0.4.0 created the log.
   bool is_upgraded_log = false;
   // Empty if no leader is known.
