@@ -47,7 +47,7 @@ struct CellOptions {
   // The base distance is that of the cell with this rank among them. It varies less than the
   // lowest.
   std::size_t base_cell_rank = 3;
-  // Reserves address space for this many appended nodes, less the removed ones.
+  // Reserves address space for this many calls of append_node.
   std::size_t max_appended_count = 0;
   std::size_t thread_count = 1;
 };
