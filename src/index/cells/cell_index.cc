@@ -383,9 +383,12 @@ void CellIndex::widen_node(std::uint32_t node, const NodeShape& shape) {
              *location);
 }
 
-void CellIndex::remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed) {
+void CellIndex::remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed,
+                             std::size_t first_slot, std::size_t end_slot) {
   KESTREL_CHECK(!has_node_ranges, "the index is immutable");
-  for (std::uint32_t& node : std::span(slot_nodes.data(), slot_nodes.size())) {
+  end_slot = std::min(end_slot, slot_nodes.size());
+  for (std::size_t slot = first_slot; slot < end_slot; ++slot) {
+    std::uint32_t& node = slot_nodes[slot];
     if (node == kNoNode || !is_removed(node)) continue;
     store_shared(node, kNoNode);
     --node_count_;

@@ -126,9 +126,11 @@ class CellIndex {
   std::uint32_t append_node(std::uint32_t node, const NodeShape& shape);
   // Widens the bounds for the photos that have joined a node, and sets its owner.
   void widen_node(std::uint32_t node, const NodeShape& shape);
-  // Frees the slots of the nodes that `is_removed` accepts. It reads 4 bytes per slot. Searches
+  // Frees the slots of the nodes that `is_removed` accepts. It reads the slots in
+  // [first_slot, end_slot). Searches
   // that have begun may still pass on those nodes.
-  void remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed);
+  void remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed,
+                    std::size_t first_slot = 0, std::size_t end_slot = SIZE_MAX);
 
   std::size_t get_node_count() const { return node_count_; }
   // Since the build or the load. Rebuild the index once it exceeds half of the nodes.

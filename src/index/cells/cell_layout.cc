@@ -47,6 +47,7 @@ Cells split_into_cells(NodeVectors vectors, std::span<const std::uint32_t> nodes
       split_members(vectors, nodes, options.nodes_per_cell * kCellsPerRegion, options.thread_count);
   std::vector<Cells> cells_by_region(regions.size());
   run_in_parallel(options.thread_count, regions.size(), 1, [&](auto index, auto, auto) {
+    if (options.stop_token.stop_requested()) return;
     cells_by_region[index] = split_members(vectors, regions[index], options.nodes_per_cell, 1);
   });
   Cells cells;
@@ -76,6 +77,7 @@ Cells refine_cells(NodeVectors vectors, const Cells& cells, const LayoutOptions&
   const Cells groups = split_directions(directions, kCellsPerRegion, options.thread_count);
   Cells targets_by_cell(cells.size());
   run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
+    if (options.stop_token.stop_requested()) return;
     std::vector<float> cosines(cells.size());
     simd::compute_cosines(simd::widen_to_query(graph::compute_centroid(directions, groups[group])),
                           directions.data(), kDimension, cells.size(), cosines.data());
@@ -99,7 +101,7 @@ Cells refine_cells(NodeVectors vectors, const Cells& cells, const LayoutOptions&
   });
   Cells refined(cells.size());
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    for (std::size_t rank = 0; rank < cells[cell].size(); ++rank)
+    for (std::size_t rank = 0; rank < targets_by_cell[cell].size(); ++rank)
       refined[targets_by_cell[cell][rank]].push_back(cells[cell][rank]);
   }
   std::erase_if(refined, [](const graph::Cluster& cell) { return cell.empty(); });
@@ -167,10 +169,12 @@ std::vector<GroupLayout> arrange_cells(NodeVectors vectors, std::span<const std:
     cells = refine_cells(vectors, cells, options);
   std::vector<CellGroup> groups;
   add_groups(vectors, std::move(cells), options, false, groups);
+  if (options.stop_token.stop_requested()) return {};
   if (options.separates_outliers) {
     const graph::Cluster outliers = extract_outliers(vectors, groups, options.thread_count);
     add_groups(vectors, split_into_cells(vectors, outliers, options), options, true, groups);
   }
+  if (options.stop_token.stop_requested()) return {};
   std::vector<GroupLayout> layout(groups.size());
   run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
     layout[group].holds_outliers = groups[group].holds_outliers;

@@ -1,6 +1,8 @@
 // Divides nodes into k-means cells, and cells into groups. Deterministic.
 #pragma once
 
+#include <stop_token>
+
 #include "index/graph/clustering.h"
 
 namespace kestrel::cells {
@@ -14,6 +16,7 @@ struct LayoutOptions {
   // Moves the nodes that lie far from their cell into groups of their own.
   bool separates_outliers = true;
   std::size_t thread_count = 1;
+  std::stop_token stop_token;  // A stopped call returns no groups.
 };
 
 struct CellLayout {

@@ -115,7 +115,8 @@ TEST(CellSearchTest, ExactRuleEqualsBruteForceAfterAppendsAndRemovals) {
     expect_exact_results(*index, nodes, accept_node);
 
     const auto is_removed = [](std::uint32_t node) { return node % 3 == 0; };
-    index->remove_nodes(is_removed);
+    index->remove_nodes(is_removed, 0, 100);
+    index->remove_nodes(is_removed, 100);
     EXPECT_EQ(index->get_node_count(), kNodeCount * 2 / 3);
     expect_exact_results(*index, nodes, std::not_fn(is_removed));
 
@@ -271,6 +272,15 @@ TEST(CellSearchTest, BuildReturnsTheErrorOfItsReader) {
   const auto index =
       CellIndex::build(layout, [](auto, auto) { return absl::DataLossError("page"); }, {});
   EXPECT_EQ(index.status(), absl::DataLossError("page"));
+}
+
+TEST(CellSearchTest, StoppedLayoutHasNoGroups) {
+  std::stop_source source;
+  source.request_stop();
+  EXPECT_THAT(
+      arrange_cells(make_uneven_nodes(kNodeCount, 8).vectors, graph::make_full_cluster(kNodeCount),
+                    {.stop_token = source.get_token()}),
+      testing::IsEmpty());
 }
 
 TEST(CellSearchTest, BudgetStopsTheScan) {
