@@ -12,7 +12,14 @@ from .held_out_shapes import HELD_OUT_SHAPES
 from .shapes import SHAPES
 
 # export_dataset generates these. A dense partition has the size of a production partition.
-EXPORTED_NAMES = ("reference", "dense-750m", "dense-2250m")
+EXPORTED_NAMES = (
+    "reference",
+    "dense-750m",
+    "dense-2250m",
+    "trained",
+    "dense-trained-750m",
+    "dense-trained-2250m",
+)
 DENSE_ROW_COUNT = 10_500_000
 GENERATED_SHAPES = SHAPES | HELD_OUT_SHAPES
 CORPUS_NAMES = (*EXPORTED_NAMES, *GENERATED_SHAPES, "photos")

@@ -120,6 +120,20 @@ def test_violations_that_only_a_worker_sees_fail_the_run(cluster, start_cluster)
     assert not report["passed"]
 
 
+def test_trained_corpus_is_checked_against_its_own_vectors(start_cluster):
+    cluster = start_cluster()
+    cluster.run_cli("import", f"--synthetic=0:{IMAGE_COUNT}", "--corpus=trained")
+    assert "pass the import's --corpus" in run_bench(cluster).stderr
+
+    command = [*make_command(cluster), "--corpus=trained"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+
+    report = json.loads(result.stdout)
+    assert report["violations"]["total"] == 0, report["violation_examples"]
+    assert report["writes"]["acknowledged"] > 0
+    assert report["searches"]["all"]["recall"] > 0.95
+
+
 def test_wrong_description_of_the_cluster_is_refused(cluster):
     larger_run = run_bench(cluster, state_name="larger.state", image_count=IMAGE_COUNT + 100)
     assert "is not imported" in larger_run.stderr

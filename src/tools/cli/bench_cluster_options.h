@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "tools/cli/corpus_option.h"
 #include "tools/load/bench_options.h"
 
 namespace kestrel::cli {
@@ -23,6 +24,7 @@ inline void add_bench_cluster_options(CLI::App& command, load::BenchOptions& opt
                   "N of `import --synthetic 0:N`, or 0 for an empty cluster")
       ->required()
       ->check(CLI::Range(0.0, 1e15));
+  add_corpus_option(command, options.corpus);
   command
       .add_option("--state-file", options.state_file,
                   "History of the writes to this cluster; reuse it in later runs")

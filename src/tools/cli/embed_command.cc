@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "tools/cli/command.h"
-#include "tools/synthetic/embedding.h"
+#include "tools/cli/corpus_option.h"
 
 namespace kestrel::cli {
 namespace {
@@ -12,6 +12,7 @@ namespace {
 struct EmbedOptions {
   std::vector<std::string> image_ids;
   std::optional<std::uint64_t> query_id;
+  synthetic::Corpus corpus = synthetic::Corpus::kReference;
 };
 
 Status print_embeddings(const EmbedOptions& options) {
@@ -21,8 +22,9 @@ Status print_embeddings(const EmbedOptions& options) {
       return make_error(StatusCode::kInvalidArgument,
                         "image ID '{}' is not an unsigned 64-bit integer", text);
     }
-    const Vector vector = options.query_id ? synthetic::embed_query(image_id, *options.query_id)
-                                           : synthetic::embed_image(image_id);
+    const Vector vector = options.query_id
+                              ? synthetic::embed_query(image_id, *options.query_id, options.corpus)
+                              : synthetic::embed_image(image_id, options.corpus);
     fmt::print(R"({{"image_id": "{}", "product_id": "{}", "merchant_id": "{}", "vector": [{}]}})"
                "\n",
                image_id, synthetic::get_product_id(image_id), synthetic::get_merchant_id(image_id),
@@ -39,6 +41,7 @@ void add_embed_command(CLI::App& app) {
   command->add_option("image_ids,--image-id", options->image_ids, "Image IDs")->required();
   command->add_option("--query-id", options->query_id,
                       "Print the vector of this buyer photo of each image's design instead");
+  add_corpus_option(*command, options->corpus);
   set_action(*command, [options] { return print_embeddings(*options); });
 }
 

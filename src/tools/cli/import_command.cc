@@ -1,4 +1,5 @@
 #include "tools/cli/command.h"
+#include "tools/cli/corpus_option.h"
 #include "tools/cli/import_file_options.h"
 #include "tools/cli/shard_option.h"
 #include "tools/import/file/export_descriptor.h"
@@ -13,6 +14,7 @@ struct ImportArguments {
   std::string synthetic_range;
   std::vector<std::string> export_directories;
   double span_days = 600;
+  synthetic::Corpus corpus = synthetic::Corpus::kReference;
   std::string shard = "0/1";
   bulk_import::ImportOptions options{.thread_count = config::get_core_count()};
   import_file::FileSourceOptions files;
@@ -26,7 +28,8 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArgument
   if (!arguments.export_directories.empty()) {
     RETURN_IF_ERROR(import_file::add_export_files(arguments.export_directories, files));
   } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
-    return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days);
+    return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days,
+                                              arguments.corpus);
   }
   return import_file::open_file_source(std::move(files));
 }
@@ -73,6 +76,7 @@ void add_import_command(CLI::App& app) {
       ->needs("--as-uploads");
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
+  add_corpus_option(*command, arguments->corpus)->needs(source->get_option("--synthetic"));
   command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();
   command->add_option("--threads", arguments->options.thread_count, "Threads that prepare rows")
       ->check(CLI::Range(1, 1024))

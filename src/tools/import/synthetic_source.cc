@@ -25,8 +25,10 @@ struct ImageRange {
 
 class SyntheticReader final : public BlockReader {
  public:
-  SyntheticReader(const ImageRange& range, std::size_t file_index, TimeMs end_time_ms)
+  SyntheticReader(const ImageRange& range, synthetic::Corpus corpus, std::size_t file_index,
+                  TimeMs end_time_ms)
       : range_(range),
+        corpus_(corpus),
         first_time_ms_(end_time_ms - range.span_ms),
         next_index_(file_index * kRowsPerFile),
         end_index_(std::min(next_index_ + kRowsPerFile, range.row_count)) {}
@@ -43,12 +45,14 @@ class SyntheticReader final : public BlockReader {
     for (ImageRow& row : rows) {
       const auto offset_ms =
           static_cast<TimeMs>(absl::uint128(index) * range_.span_ms / range_.row_count);
-      row = synthetic::make_image_row(range_.first_id + index++, 0, first_time_ms_ + offset_ms);
+      row = synthetic::make_image_row(range_.first_id + index++, 0, first_time_ms_ + offset_ms,
+                                      corpus_);
     }
     return {};
   }
 
   const ImageRange range_;
+  const synthetic::Corpus corpus_;
   const TimeMs first_time_ms_;
   std::uint64_t next_index_;
   const std::uint64_t end_index_;
@@ -56,7 +60,8 @@ class SyntheticReader final : public BlockReader {
 
 class SyntheticSource final : public RowSource {
  public:
-  explicit SyntheticSource(const ImageRange& range) : range_(range) {}
+  SyntheticSource(const ImageRange& range, synthetic::Corpus corpus)
+      : range_(range), corpus_(corpus) {}
 
   std::vector<std::uint64_t> get_file_sizes() const override {
     std::vector<std::uint64_t> sizes;
@@ -67,12 +72,12 @@ class SyntheticSource final : public RowSource {
   }
 
   std::uint64_t get_signature() const override {
-    return compute_checksum(view_object_bytes(range_));
+    return compute_checksum(view_object_bytes(range_), static_cast<std::uint64_t>(corpus_));
   }
 
   Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
                                                  TimeMs start_time_ms) const override {
-    return std::make_unique<SyntheticReader>(range_, file_index, start_time_ms);
+    return std::make_unique<SyntheticReader>(range_, corpus_, file_index, start_time_ms);
   }
 
   std::string describe_row(RowLocation location) const override {
@@ -83,12 +88,14 @@ class SyntheticSource final : public RowSource {
   const CatalogState& get_catalog_state() const override { return state_; }
 
   std::optional<std::string> get_fingerprint() const override {
-    return fmt::format("synthetic {}:{} span_ms={}", range_.first_id,
-                       range_.first_id + range_.row_count, range_.span_ms);
+    return fmt::format("synthetic {}:{} span_ms={}{}", range_.first_id,
+                       range_.first_id + range_.row_count, range_.span_ms,
+                       corpus_ == synthetic::Corpus::kTrained ? " corpus=trained" : "");
   }
 
  private:
   const ImageRange range_;
+  const synthetic::Corpus corpus_;
   const CatalogState state_{.writes = synthetic::make_merchant_rule_writes(),
                             .keeps_existing_rules = true};
 };
@@ -96,7 +103,8 @@ class SyntheticSource final : public RowSource {
 }  // namespace
 
 Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_range,
-                                                         double span_days) {
+                                                         double span_days,
+                                                         synthetic::Corpus corpus) {
   const std::vector<std::string> bounds = absl::StrSplit(id_range, ':');
   ImageId first_id = 0;
   ImageId end_id = 0;
@@ -114,7 +122,7 @@ Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_r
                       kMaxSpanDays);
   }
   return std::make_unique<SyntheticSource>(
-      ImageRange{first_id, end_id - first_id, convert_days_to_ms(span_days)});
+      ImageRange{first_id, end_id - first_id, convert_days_to_ms(span_days)}, corpus);
 }
 
 }  // namespace kestrel::bulk_import

@@ -99,7 +99,8 @@ std::optional<Violation> find_hit_violation(const CatalogModel& model,
       state.position <= answered.get_after_position()) {
     return make_violation(ViolationKind::kWrongTier, hit.is_cold ? "tier=cold" : "tier=hot");
   }
-  const float score = compute_dot_product(search.vector, synthetic::embed_image(hit.image_id));
+  const float score =
+      compute_dot_product(search.vector, model.get_corpus().embed_image(hit.image_id));
   if (hit.product_id != synthetic::get_product_id(hit.image_id) ||
       hit.merchant_id != synthetic::get_merchant_id(hit.image_id) ||
       !search.includes_merchant(hit.merchant_id) || std::abs(hit.score - score) > kScoreTolerance) {

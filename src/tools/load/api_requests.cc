@@ -31,13 +31,14 @@ HttpRequest make_list_request(std::string path, std::string_view field,
   return {"POST", std::move(path), fmt::format(R"({{"{}":[{}]}})", field, fmt::join(items, ","))};
 }
 
-HttpRequest make_upload_request(ImageId first_image_id, std::uint64_t image_count) {
+HttpRequest make_upload_request(ImageId first_image_id, std::uint64_t image_count,
+                                synthetic::Corpus corpus) {
   std::vector<std::string> images;
   for (ImageId image_id = first_image_id; image_id < first_image_id + image_count; ++image_id) {
     images.push_back(fmt::format(
         R"({{"image_id":"{}","product_id":"{}","merchant_id":"{}","vector":[{}]}})", image_id,
         synthetic::get_product_id(image_id), synthetic::get_merchant_id(image_id),
-        format_components(synthetic::embed_image(image_id))));
+        format_components(synthetic::embed_image(image_id, corpus))));
   }
   return make_list_request("/v1/images", "images", images);
 }
@@ -75,11 +76,11 @@ HttpRequest make_search_request(const Search& search, std::string_view extra_fie
   return {"POST", "/v1/search", std::move(body)};
 }
 
-HttpRequest make_write_request(const CatalogWrite& write) {
+HttpRequest make_write_request(const CatalogWrite& write, synthetic::Corpus corpus) {
   const std::string subject = fmt::format(R"("{}")", write.subject);
   switch (write.kind) {
     case WriteKind::kUpload:
-      return make_upload_request(write.subject, write.argument);
+      return make_upload_request(write.subject, write.argument, corpus);
     case WriteKind::kDelete:
       return make_list_request("/v1/images/delete", "image_ids", {subject});
     case WriteKind::kDelist:

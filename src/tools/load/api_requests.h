@@ -5,12 +5,13 @@
 #include "tools/load/catalog_write.h"
 #include "tools/load/gateway_client.h"
 #include "tools/load/search_answer.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::load {
 
 // `extra_fields` is empty, or JSON members that each start with a comma.
 HttpRequest make_search_request(const Search& search, std::string_view extra_fields = "");
-HttpRequest make_write_request(const CatalogWrite& write);
+HttpRequest make_write_request(const CatalogWrite& write, synthetic::Corpus corpus);
 // Encodes the modes, approvals, blocks and excluded regions of `rules`.
 HttpRequest make_rules_request(const pb::VisibilityChanges& rules);
 

@@ -13,6 +13,7 @@ namespace {
 
 // Enough that an earlier run cannot have deleted them all.
 constexpr std::uint64_t kUnusedIdProbeCount = 8;
+constexpr float kMinStoredScore = 0.99F;  // Of an image with its stored form.
 
 Status write_merchant_rules(ClusterApi& api, const std::vector<pb::Write>& writes) {
   for (const pb::Write& write : writes) {
@@ -23,10 +24,10 @@ Status write_merchant_rules(ClusterApi& api, const std::vector<pb::Write>& write
   return {};
 }
 
-Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file) {
+Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file, synthetic::Corpus corpus) {
   for (std::size_t index = 0; index < state_file.get_writes().size(); ++index) {
     if (state_file.get_writes()[index].outcome != kOutcomeUnknown) continue;
-    HttpRequest request = make_write_request(state_file.get_writes()[index].write);
+    HttpRequest request = make_write_request(state_file.get_writes()[index].write, corpus);
     request.idempotency_key = state_file.get_idempotency_key(index);
     ASSIGN_OR_RETURN(const LogPosition position, api.send_write(request));
     state_file.set_outcome(index, position);
@@ -34,9 +35,18 @@ Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file) {
   return state_file.flush_changes();
 }
 
+Status verify_vector(ClusterApi& api, ImageId image_id, synthetic::Corpus corpus) {
+  ASSIGN_OR_RETURN(const Vector stored, api.get_image_vector(image_id));
+  if (compute_dot_product(stored, synthetic::embed_image(image_id, corpus)) > kMinStoredScore)
+    return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "image {} has the vector of another corpus: pass the import's --corpus",
+                    image_id);
+}
+
 // Derives the import's positions from its last undeleted image.
 Result<ImportedCorpus> locate_corpus(ClusterApi& api, const StateFile& state_file,
-                                     std::uint64_t image_count) {
+                                     std::uint64_t image_count, synthetic::Corpus corpus) {
   absl::flat_hash_set<ImageId> deleted_ids;
   for (const auto& [write, outcome] : state_file.get_writes()) {
     if (write.kind == WriteKind::kDelete) deleted_ids.insert(write.subject);
@@ -44,13 +54,16 @@ Result<ImportedCorpus> locate_corpus(ClusterApi& api, const StateFile& state_fil
   for (ImageId image_id = image_count; image_id-- > 0;) {
     if (deleted_ids.contains(image_id)) continue;
     ASSIGN_OR_RETURN(const auto position, api.find_image_position(image_id));
-    if (position && *position > image_id) return ImportedCorpus{image_count, *position - image_id};
+    if (position && *position > image_id) {
+      RETURN_IF_ERROR(verify_vector(api, image_id, corpus));
+      return ImportedCorpus{image_count, *position - image_id, corpus};
+    }
     return make_error(
         StatusCode::kFailedPrecondition,
         "image {} is not imported: --images {} requires `kestrel import --synthetic 0:{}`",
         image_id, image_count, image_count);
   }
-  return ImportedCorpus{image_count};
+  return ImportedCorpus{.image_count = image_count, .kind = corpus};
 }
 
 Status verify_history(ClusterApi& api, const StateFile& state_file, const BenchOptions& options) {
@@ -104,9 +117,9 @@ Result<std::unique_ptr<BenchContext>> open_bench_context(const BenchOptions& opt
     RETURN_IF_ERROR(write_merchant_rules(api, synthetic::make_restriction_writes()));
     std::this_thread::sleep_for(kFreshnessBound);
   }
-  RETURN_IF_ERROR(resolve_unknown_writes(api, state_file));
+  RETURN_IF_ERROR(resolve_unknown_writes(api, state_file, options.corpus));
   ASSIGN_OR_RETURN(const ImportedCorpus corpus,
-                   locate_corpus(api, state_file, options.imported_image_count));
+                   locate_corpus(api, state_file, options.imported_image_count, options.corpus));
   return std::make_unique<BenchContext>(access, std::move(state_file), corpus);
 }
 

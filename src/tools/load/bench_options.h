@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::load {
 
@@ -24,6 +25,7 @@ struct BenchOptions {
   std::string ca_file;
   std::string state_file;
   std::uint64_t imported_image_count = 0;
+  synthetic::Corpus corpus = synthetic::Corpus::kReference;
 
   double duration_s = 60;
   double warmup_s = 2;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tools/load/catalog_write.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::load {
 
@@ -20,7 +21,9 @@ inline constexpr LogPosition kLatestPosition = UINT64_MAX;
 struct ImportedCorpus {
   std::uint64_t image_count = 0;
   LogPosition first_position = 1;
+  synthetic::Corpus kind = synthetic::Corpus::kReference;  // Of later uploads and queries too.
 
+  Vector embed_image(ImageId image_id) const { return synthetic::embed_image(image_id, kind); }
   // Returns the lowest image ID with a position above `position`, or image_count.
   ImageId find_first_image_after(LogPosition position) const;
 };

@@ -12,6 +12,13 @@ constexpr auto kCallRetryDelay = std::chrono::milliseconds(100);
 
 LogPosition read_log_position(simdjson::dom::element root) { return read_id(root["log_position"]); }
 
+Vector read_stored_vector(simdjson::dom::element root) {
+  Vector vector;
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    vector[axis] = static_cast<float>(double(root["vector"].at(axis)));
+  return vector;
+}
+
 ClusterStatus read_status(simdjson::dom::element root) {
   ClusterStatus status{.commit_position = read_id(root["commit_position"]),
                        .watermark = read_id(root["watermark"]),
@@ -63,6 +70,12 @@ Result<std::optional<LogPosition>> ClusterApi::find_image_position(ImageId image
   if (absl::IsNotFound(body.status())) return std::nullopt;
   RETURN_IF_ERROR(body.status());
   return parse_log_position(*body);
+}
+
+Result<Vector> ClusterApi::get_image_vector(ImageId image_id) {
+  ASSIGN_OR_RETURN(const std::string body,
+                   send_request({"GET", fmt::format("/v1/images/{}", image_id)}));
+  return parse_json(body, read_stored_vector);
 }
 
 }  // namespace kestrel::load

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/vector.h"
 #include "tools/load/gateway_client.h"
 
 namespace kestrel::load {
@@ -37,6 +38,7 @@ class ClusterApi {
   Result<ClusterStatus> get_status(Clock::duration timeout = kDefaultTimeout);
   // Returns nothing if the image does not exist.
   Result<std::optional<LogPosition>> find_image_position(ImageId image_id);
+  Result<Vector> get_image_vector(ImageId image_id);
 
  private:
   BlockingClient client_;

@@ -24,7 +24,8 @@ EffectProber::EffectProber(BenchContext& context, rpc::EventLoop& loop)
 void EffectProber::probe_upload(ImageId image_id, BuyerId buyer_id, LogPosition position) {
   const ImageState state = context_.model.get_image_state(image_id, buyer_id, position);
   if (state.visibility != Visibility::kVisible) return;
-  start_probe({.search = {.vector = synthetic::embed_image(image_id), .buyer_id = buyer_id},
+  start_probe({.search = {.vector = context_.model.get_corpus().embed_image(image_id),
+                          .buyer_id = buyer_id},
                .image_id = image_id,
                .position = position,
                .is_upload = true});

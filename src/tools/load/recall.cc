@@ -38,8 +38,8 @@ float score_product(const CatalogModel& model, const AnsweredSearch& sample, Pro
     const ImageState state =
         model.get_image_state(image_id, sample.search.buyer_id, sample.answer.as_of_position);
     if (state.visibility == Visibility::kVisible && state.position > sample.get_after_position()) {
-      score = std::max(score,
-                       compute_dot_product(sample.search.vector, synthetic::embed_image(image_id)));
+      score = std::max(score, compute_dot_product(sample.search.vector,
+                                                  model.get_corpus().embed_image(image_id)));
     }
   }
   return score;
@@ -76,7 +76,7 @@ class CorpusScanner {
   // Takes at most kProductsPerBlock products.
   void scan_products(ProductId begin, ProductId end) {
     for (std::size_t offset = 0; offset < end - begin; ++offset) {
-      images_[offset] = synthetic::embed_product(begin + offset);
+      images_[offset] = synthetic::embed_product(begin + offset, model_.get_corpus().kind);
       balls_[offset] = compute_ball(images_[offset]);
     }
     std::array<std::uint64_t, kProductsPerBlock> query_masks;

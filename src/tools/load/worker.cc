@@ -65,7 +65,9 @@ Status run_worker(BenchOptions options) {
   pb::WorkerCommand command;
   RETURN_IF_ERROR(link.receive_message(command));
   const pb::WorkerTrial& trial = command.trial();
-  SearchContext context(access, {trial.imported_image_count(), trial.first_imported_position()});
+  SearchContext context(access, {trial.imported_image_count(), trial.first_imported_position(),
+                                 trial.is_trained_corpus() ? synthetic::Corpus::kTrained
+                                                           : synthetic::Corpus::kReference});
   do {
     add_acknowledged_writes(command, context.model);
     apply_trial_options(command.trial(), options);

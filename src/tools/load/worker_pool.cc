@@ -15,6 +15,7 @@ Status WorkerPool::prepare_trial(const BenchOptions& options, LogPosition waterm
   pb::WorkerTrial& trial = *command.mutable_trial();
   trial.set_imported_image_count(model_.get_corpus().image_count);
   trial.set_first_imported_position(model_.get_corpus().first_position);
+  trial.set_is_trained_corpus(model_.get_corpus().kind == synthetic::Corpus::kTrained);
   trial.set_watermark(watermark);
   trial.set_warmup_s(options.warmup_s);
   trial.set_duration_s(options.duration_s);

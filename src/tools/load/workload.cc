@@ -83,7 +83,7 @@ GeneratedSearch SearchGenerator::generate_search(Random& random) const {
       if (state.visibility != Visibility::kVisible) continue;
       search.kind = SearchKind::kByImageId;
       search.image_id = id;
-      search.vector = synthetic::embed_image(id);
+      search.vector = model_.get_corpus().embed_image(id);
       break;
     }
   } else if (is_drawn(mix_.random_vector_share)) {
@@ -109,7 +109,7 @@ GeneratedSearch SearchGenerator::generate_photo_search(bool includes_cold, Rando
     rank = std::pow(synthetic::get_product_id(end - begin) + 1, draw_fraction(random));
     target_id = begin + mix_bits(rank) % (end - begin);
   }
-  return {{.vector = synthetic::embed_query(target_id, random()),
+  return {{.vector = synthetic::embed_query(target_id, random(), model_.get_corpus().kind),
            .buyer_id = draw_buyer(random),
            .includes_cold = includes_cold,
            .kind = rank == UINT64_MAX ? SearchKind::kNoMatch : SearchKind::kMatch,

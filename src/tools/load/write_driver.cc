@@ -110,7 +110,8 @@ void WriteDriver::start_write(Clock::time_point scheduled_time, const CatalogWri
 
 void WriteDriver::send_attempt(const PendingWrite& pending) {
   HttpRequest request =
-      make_write_request(context_.state_file.get_writes()[pending.write_index].write);
+      make_write_request(context_.state_file.get_writes()[pending.write_index].write,
+                         context_.model.get_corpus().kind);
   request.idempotency_key = context_.state_file.get_idempotency_key(pending.write_index);
   client_.send_request(std::move(request), make_deadline(kAttemptTimeout),
                        std::bind_front(&WriteDriver::handle_reply, this, pending));
