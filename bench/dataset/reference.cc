@@ -80,6 +80,7 @@ Dataset make_synthetic_dataset(Corpus corpus, const DatasetOptions& options) {
 Result<DensePartition> DensePartition::create(std::uint64_t corpus_row_count,
                                               const DatasetOptions& options, Corpus corpus) {
   DensePartition partition;
+  partition.corpus_ = corpus;
   ASSIGN_OR_RETURN(partition.centroids_, train_centroids(corpus, corpus_row_count, options));
   return partition;
 }

@@ -21,8 +21,10 @@ class DensePartition {
   bool contains_vector(const Vector& vector, std::int32_t max_gap = 0) const;
   // Of all partitions of the corpus.
   std::span<const routing::FixedPointVector> get_centroids() const { return centroids_; }
+  synthetic::Corpus get_corpus() const { return corpus_; }
 
  private:
+  synthetic::Corpus corpus_ = synthetic::Corpus::kReference;
   std::vector<routing::FixedPointVector> centroids_;
 };
 

@@ -21,6 +21,7 @@ struct Options {
   std::string tier;
   std::string index_path;
   std::uint64_t corpus_row_count = 0;
+  bool is_trained = false;
   std::vector<std::string> class_names = {"match", "no-match", "planted"};
   std::vector<std::string> method_names = {"hits", "one-step", "two-steps"};
 };
@@ -73,8 +74,10 @@ Status run_benchmark(const Options& options) {
              std::chrono::duration<double>(Clock::now() - start_time).count());
   const MeasuredIndex measured{
       index.get(), options.tier == "cold" ? cold::search_segments : hot::search_indexes};
-  ASSIGN_OR_RETURN(const auto partition,
-                   dataset::DensePartition::create(options.corpus_row_count, options.dataset));
+  ASSIGN_OR_RETURN(const auto partition, dataset::DensePartition::create(
+                                             options.corpus_row_count, options.dataset,
+                                             options.is_trained ? synthetic::Corpus::kTrained
+                                                                : synthetic::Corpus::kReference));
   const std::size_t thread_count = options.dataset.thread_count;
   for (const std::string& class_name : options.class_names) {
     std::vector<Case> cases(options.dataset.query_count);
@@ -104,6 +107,7 @@ int main(int argc, char** argv) {
   app.add_option("--corpus-rows", options.corpus_row_count, "750000000 for dense-750m")
       ->required()
       ->check(CLI::PositiveNumber);
+  app.add_flag("--trained", options.is_trained, "For a dense-trained data set");
   app.add_option("--rows", options.dataset.row_count, "As in the build of the index")
       ->required()
       ->check(CLI::PositiveNumber);

@@ -37,10 +37,10 @@ class QueryGenerator {
     while (true) {
       const ImageId id = generator_() % corpus_row_count_ + (is_stored ? 0 : corpus_row_count_);
       if (!synthetic::has_unique_design(id) ||
-          !partition_.contains_vector(synthetic::embed_image(id))) {
+          !partition_.contains_vector(synthetic::embed_image(id, partition_.get_corpus()))) {
         continue;
       }
-      const Vector photo = synthetic::embed_query(id, generator_());
+      const Vector photo = synthetic::embed_query(id, generator_(), partition_.get_corpus());
       if (partition_.contains_vector(photo)) return {id, photo};
     }
   }
@@ -73,7 +73,7 @@ class QueryGenerator {
     std::array<double, kDimension> components{};
     std::ranges::transform(centroids[first], centroids[second], components.begin(), std::minus());
     const Vector direction = normalize_vector(components).value();
-    const Vector row = synthetic::embed_image(image_id);
+    const Vector row = synthetic::embed_image(image_id, partition_.get_corpus());
     Vector query = photo;
     for (int step = 1; step * kPlantedOffsetStep < 1; ++step) {
       for (std::size_t axis = 0; axis < kDimension; ++axis)
