@@ -96,6 +96,13 @@ void MerchantFilter::remove_merchant(MerchantId merchant_id) {
   words_[ordinal / 64] &= ~(std::uint64_t{1} << (ordinal % 64));
 }
 
+void MerchantFilter::keep_ordinals(std::span<const std::uint64_t> words,
+                                   bool keeps_later_ordinals) {
+  words_.resize(std::max(words_.size(), words.size() + 1), words_.back());
+  std::ranges::transform(words, words_, words_.begin(), std::bit_and());
+  if (!keeps_later_ordinals) std::ranges::fill(std::span(words_).subspan(words.size()), 0);
+}
+
 bool MerchantFilter::is_visible(MerchantId merchant_id) const {
   return contains(find_merchant_ordinal(merchant_id).value_or(~MerchantOrdinal{0}));
 }

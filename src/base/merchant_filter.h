@@ -38,6 +38,9 @@ class MerchantFilter {
   // Removes the merchants that are not in `merchant_ids`.
   void restrict_to(std::span<const MerchantId> merchant_ids);
   void remove_merchant(MerchantId merchant_id);
+  // Removes the merchants that are not in `words`, a bitmap as in the constructor. Those beyond its
+  // end stay if `keeps_later_ordinals`.
+  void keep_ordinals(std::span<const std::uint64_t> words, bool keeps_later_ordinals);
 
   // Branch-free, and defined for every value of `ordinal`.
   bool contains(MerchantOrdinal ordinal) const {

@@ -25,10 +25,9 @@ Status check_list(const Schema& schema, const ValueList& values, pb::AttributeTa
   AttributeIndex min_index = 0;
   for (const pb::AttributeValue& value : values) {
     const AttributeIndex index = value.attribute();
-    const bool is_unset = value.kind_case() == pb::AttributeValue::KIND_NOT_SET;
     if (index < min_index || index >= schema.get_size() ||
         schema.get_attribute(index).target() != target ||
-        !(is_unset ? may_unset : has_type_of(value, schema.get_attribute(index)))) {
+        !(is_set(value) ? has_type_of(value, schema.get_attribute(index)) : may_unset)) {
       return make_error(StatusCode::kInvalidArgument,
                         "a value does not fit the schema: attribute={} attribute_count={}", index,
                         schema.get_size());
@@ -57,12 +56,19 @@ void insert_tag(TagIndex index, std::string& bitmap) {
   bitmap[index / 8] = static_cast<char>(get_byte(bitmap, index / 8) | 1U << index % 8);
 }
 
+std::vector<TagIndex> list_tags(std::string_view bitmap) {
+  std::vector<TagIndex> indexes;
+  for (std::size_t offset = 0; offset < bitmap.size(); ++offset) {
+    for (unsigned bits = get_byte(bitmap, offset); bits != 0; bits &= bits - 1)
+      indexes.push_back(8 * offset + std::countr_zero(bits));
+  }
+  return indexes;
+}
+
 std::vector<std::string_view> decode_tags(const pb::Attribute& attribute, std::string_view bitmap) {
   std::vector<std::string_view> tags;
-  for (int index = 0; index < 8 * std::ssize(bitmap); ++index) {
-    if ((get_byte(bitmap, index / 8) >> index % 8 & 1) != 0)
-      tags.push_back(attribute.tags().at(index));
-  }
+  for (const TagIndex index : list_tags(bitmap))
+    tags.emplace_back(attribute.tags().at(static_cast<int>(index)));
   std::ranges::sort(tags);
   return tags;
 }
@@ -97,6 +103,12 @@ const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex att
   return found == values.end() ? nullptr : &*found;
 }
 
+void sort_values(ValueList& values) {
+  std::sort(values.pointer_begin(), values.pointer_end(), [](const auto* left, const auto* right) {
+    return left->attribute() < right->attribute();
+  });
+}
+
 void apply_changes(const ValueList& changes, ValueList& values) {
   ValueList result;
   auto old_value = values.begin();
@@ -104,7 +116,7 @@ void apply_changes(const ValueList& changes, ValueList& values) {
     for (; old_value != values.end() && old_value->attribute() <= change.attribute(); ++old_value) {
       if (old_value->attribute() != change.attribute()) result.Add(std::move(*old_value));
     }
-    if (change.kind_case() != pb::AttributeValue::KIND_NOT_SET) *result.Add() = change;
+    if (is_set(change)) *result.Add() = change;
   }
   for (; old_value != values.end(); ++old_value) result.Add(std::move(*old_value));
   values = std::move(result);
@@ -130,8 +142,8 @@ bool satisfies_condition(const pb::AttributeValue* value, const pb::AttributeCon
     return satisfies_tag_condition(value == nullptr ? std::string_view() : value->tags(),
                                    condition.tags());
   }
-  if (value == nullptr) return false;
-  const std::int32_t number = value->has_boolean() ? (value->boolean() ? 1 : 0) : value->integer();
+  if (value == nullptr || !is_set(*value)) return false;
+  const std::int32_t number = get_number(*value);
   const pb::RangeCondition& range = condition.range();
   return number >= range.min() && number <= range.max() &&
          (range.values().empty() || std::ranges::binary_search(range.values(), number));

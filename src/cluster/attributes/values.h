@@ -10,8 +10,17 @@ namespace kestrel::attributes {
 // By strictly ascending attribute.
 using ValueList = google::protobuf::RepeatedPtrField<pb::AttributeValue>;
 
+inline bool is_set(const pb::AttributeValue& value) {
+  return value.kind_case() != pb::AttributeValue::KIND_NOT_SET;
+}
+// The value of an integer, or 0 or 1 for a boolean.
+inline std::int32_t get_number(const pb::AttributeValue& value) {
+  return value.boolean() ? 1 : value.integer();
+}
+
 // `bitmap` is a set of tags as in pb::AttributeValue.
 void insert_tag(TagIndex index, std::string& bitmap);
+std::vector<TagIndex> list_tags(std::string_view bitmap);
 // Returns the names in ascending byte order. `attribute` must have every tag of `bitmap`.
 std::vector<std::string_view> decode_tags(const pb::Attribute& attribute, std::string_view bitmap);
 
@@ -34,6 +43,7 @@ class TagEncoder {
 
 // Returns null if the attribute is not in `values`.
 const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex attribute);
+void sort_values(ValueList& values);
 // Sets and unsets what `changes` names.
 void apply_changes(const ValueList& changes, ValueList& values);
 
@@ -41,7 +51,7 @@ void apply_changes(const ValueList& changes, ValueList& values);
 // have the write's new tags.
 Status check_values(const Schema& schema, const pb::Write& write);
 
-// `value` is null if the attribute is unset.
+// `value` may be null for an unset attribute.
 bool satisfies_condition(const pb::AttributeValue* value, const pb::AttributeCondition& condition);
 bool satisfies_filter(const ValueList& values, const pb::AttributeFilter& filter);
 

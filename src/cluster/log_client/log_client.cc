@@ -29,7 +29,10 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
     request.set_position(page.position());
     request.set_cursor(page.next_cursor());
   } while (with_rules && request.cursor() != 0);
-  if (!with_rules) state.rules = nullptr;
+  if (!with_rules) {
+    state.rules = nullptr;
+    state.merchant_values = nullptr;
+  }
   return state;
 }
 

@@ -6,8 +6,32 @@
 namespace kestrel::log_client {
 namespace {
 
-// Set in the cursors of the staged rules' pages, which follow the others.
-constexpr std::uint64_t kStagedCursorBit = std::uint64_t{1} << 63;
+// The two highest bits of a cursor name a part of the state. The others are that part's cursor.
+constexpr std::uint64_t kPartMask = std::uint64_t{3} << 62;
+constexpr std::uint64_t kRulePart = 0;
+constexpr std::uint64_t kValuePart = std::uint64_t{1} << 62;
+constexpr std::uint64_t kStagedRulePart = std::uint64_t{2} << 62;
+constexpr std::uint64_t kStagedValuePart = std::uint64_t{3} << 62;
+
+// Returns the first cursor after those of `part`, or 0.
+std::uint64_t find_next_part(const LogState& state, std::uint64_t part) {
+  if (part < kValuePart && state.merchant_values->get_entries().get_size() > 0) return kValuePart;
+  if (part < kStagedRulePart && state.staged_rules) return kStagedRulePart;
+  return part < kStagedValuePart && state.staged_merchant_values ? kStagedValuePart : 0;
+}
+
+// Returns the part's next cursor.
+std::uint64_t export_part(const LogState& state, std::uint64_t part, std::uint64_t cursor,
+                          pb::StatePage& page) {
+  if (part == kRulePart) return state.rules->export_page(cursor, *page.mutable_rules());
+  if (part == kValuePart)
+    return state.merchant_values->export_page(cursor, *page.mutable_merchant_attributes());
+  if (part == kStagedRulePart && state.staged_rules)
+    return (*state.staged_rules)->export_page(cursor, *page.mutable_staged_rules());
+  if (part != kStagedValuePart || !state.staged_merchant_values) return 0;
+  return (*state.staged_merchant_values)
+      ->export_page(cursor, *page.mutable_staged_merchant_attributes());
+}
 
 template <typename ApplyUpdate>
 Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate apply_update) {
@@ -15,11 +39,22 @@ Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate appl
     return make_error(StatusCode::kDataLoss, "record with first_position={} follows position={}",
                       record.first_position(), state.position);
   }
-  if (record.write().has_update_manifest()) {
-    Result<manifest::SharedManifest> next = apply_update(record.write().update_manifest());
+  const pb::Write& write = record.write();
+  Result<attributes::SharedSchema> schema = attributes::extend_schema(state.schema, write);
+  if (!schema.ok()) return absl::DataLossError(schema.status().message());
+  if (write.has_update_manifest()) {
+    const std::uint64_t pending_import_id = state.manifest->pending_import().id();
+    Result<manifest::SharedManifest> next = apply_update(write.update_manifest());
     if (!next.ok()) return absl::DataLossError(next.status().message());
     state.manifest = *std::move(next);
+    finish_staging(pending_import_id, *state.manifest, state.merchant_values,
+                   state.staged_merchant_values);
+  } else if (state.merchant_values && write.has_change_merchant_attributes()) {
+    edit_copies(write, state.merchant_values, state.staged_merchant_values, [&](auto& copy) {
+      copy = copy->apply_changes(write.change_merchant_attributes(), write.has_import_origin());
+    });
   }
+  state.schema = *std::move(schema);
   state.position = record.last_position();
   state.time_ms = record.time_ms();
   state.term = record.term();
@@ -56,13 +91,10 @@ pb::StatePage LogState::export_page(std::uint64_t cursor) const {
   page.set_term(term);
   page.set_uploaded_image_count(uploaded_image_count);
   if (cursor == 0) *page.mutable_manifest() = *manifest;
-  if (staged_rules && cursor >= kStagedCursorBit) {
-    cursor = (*staged_rules)->export_page(cursor - kStagedCursorBit, *page.mutable_staged_rules());
-    page.set_next_cursor(cursor == 0 ? 0 : kStagedCursorBit + cursor);
-  } else {
-    cursor = rules->export_page(cursor, *page.mutable_rules());
-    page.set_next_cursor(cursor == 0 && staged_rules ? kStagedCursorBit : cursor);
-  }
+  if (cursor == 0 && schema->get_size() > 0) *page.mutable_schema() = schema->get_message();
+  const std::uint64_t part = cursor & kPartMask;
+  cursor = export_part(*this, part, cursor - part, page);
+  page.set_next_cursor(cursor == 0 ? find_next_part(*this, part) : part + cursor);
   return page;
 }
 
@@ -75,6 +107,13 @@ void LogState::import_page(const pb::StatePage& page) {
   rules = rules->apply_changes(page.rules());
   if (page.has_staged_rules()) {
     staged_rules = staged_rules.value_or(LogState().rules)->apply_changes(page.staged_rules());
+  }
+  if (page.has_schema()) schema = std::make_shared<attributes::Schema>(page.schema());
+  if (page.has_merchant_attributes())
+    merchant_values = merchant_values->apply_changes(page.merchant_attributes());
+  if (page.has_staged_merchant_attributes()) {
+    staged_merchant_values = staged_merchant_values.value_or(LogState().merchant_values)
+                                 ->apply_changes(page.staged_merchant_attributes());
   }
 }
 

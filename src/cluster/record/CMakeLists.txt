@@ -1,1 +1,1 @@
-kestrel_add_library(record DEPENDS kestrel_base kestrel_proto_log_storage)
+kestrel_add_library(record DEPENDS kestrel_attributes kestrel_base kestrel_proto_log_storage)

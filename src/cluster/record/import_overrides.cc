@@ -16,14 +16,14 @@ bool has_override(const pb::VisibilityChange& change) {
 
 bool is_valid_imported_write(const pb::Write& write) {
   if (write.has_import_versions()) return is_valid_version_list(write.import_versions());
-  return write.has_delist_products() ||
+  return write.has_delist_products() || write.has_change_merchant_attributes() ||
          (write.has_change_visibility() &&
           std::ranges::none_of(write.change_visibility().changes(), has_override));
 }
 
 std::vector<std::uint32_t> remove_imported_items(
     pb::Write& write, absl::FunctionRef<bool(const ImportedItem&)> is_removed) {
-  if (write.has_import_versions()) return {};
+  if (write.has_import_versions() || write.has_change_merchant_attributes()) return {};
   std::vector<std::uint32_t> removed_indexes;
   std::uint32_t item_count = 0;
   const auto visit_item = [&](const ImportedItem& item) {

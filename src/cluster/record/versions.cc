@@ -70,8 +70,17 @@ bool is_valid_version_list(const pb::VersionList& list) {
          std::ranges::adjacent_find(list.ids(), std::greater_equal()) == list.ids().end();
 }
 
+const pb::AttributeChanges* find_attribute_changes(const pb::Write& write) {
+  if (write.has_change_product_attributes()) return &write.change_product_attributes();
+  return write.has_change_merchant_attributes() ? &write.change_merchant_attributes() : nullptr;
+}
+
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write) {
   if (indexes.empty()) return;
+  if (write.has_change_product_attributes())
+    return remove_elements(indexes, *write.mutable_change_product_attributes()->mutable_changes());
+  if (write.has_change_merchant_attributes())
+    return remove_elements(indexes, *write.mutable_change_merchant_attributes()->mutable_changes());
   remove_elements(indexes, *write.mutable_versions());
   if (write.has_change_visibility())
     return remove_elements(indexes, *write.mutable_change_visibility()->mutable_changes());
@@ -104,6 +113,15 @@ void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& 
     remove_elements(indexes, *ids);
   }
   remove_elements(indexes, *upload.mutable_category_ids());
+  remove_elements(indexes, *upload.mutable_attributes());
+}
+
+void keep_newer_attributes(const attributes::ValueList& changes, pb::Write& write) {
+  if (changes.empty()) return;
+  pb::ImageUpload& upload = *write.mutable_upload_images();
+  while (upload.attributes_size() < upload.image_ids_size()) upload.add_attributes();
+  for (pb::AttributeValues& list : *upload.mutable_attributes())
+    attributes::apply_changes(changes, *list.mutable_values());
 }
 
 }  // namespace kestrel::record

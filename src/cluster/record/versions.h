@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/proto/record.pb.h"
+#include "cluster/attributes/values.h"
 
 namespace kestrel::record {
 
@@ -26,6 +26,9 @@ constexpr bool is_rule_version(pb::VersionKind kind) {
 
 bool is_valid_version_list(const pb::VersionList& list);
 
+// Returns the changes of either target's attributes, or null for another kind of write.
+const pb::AttributeChanges* find_attribute_changes(const pb::Write& write);
+
 // Removes some, but not all, items of a versioned write. `indexes` are ascending.
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write);
 
@@ -33,5 +36,8 @@ void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write
 // these ascending indexes, or for rules the mode, which has index 0. A replacement that loses all
 // of its images becomes a delete of the product.
 void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& write);
+
+// Applies what changes with higher versions have set and unset to each image of a replacement.
+void keep_newer_attributes(const attributes::ValueList& changes, pb::Write& write);
 
 }  // namespace kestrel::record

@@ -200,6 +200,8 @@ class RunningLogNode final : public LogNode {
     metrics["log_unreadable_entry_index"] = status.unreadable_entry.index;
     metrics["log_idempotency_keys"] = summary.key_count;
     metrics["log_versions"] = summary.version_count;
+    metrics["log_attribute_version_bytes"] = summary.attribute_version_bytes;
+    metrics["log_attribute_version_age_seconds"] = summary.oldest_attribute_version_age_ms / 1e3;
     metrics["log_remembered_requests"] = summary.request_count;
     metrics["log_delisted_products"] = summary.delisted_products.get_size();
     metrics["log_archived_position"] = archiver_->get_archived_position();

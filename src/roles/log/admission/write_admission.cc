@@ -91,6 +91,10 @@ Rejection check_admission(const StateSummary& summary, const pb::Write& write, b
     return make_rejection(pb::APPEND_OUTCOME_UPGRADE_PENDING, get_message(status));
   }
   if (write.has_upload_images()) return check_upload(state, write.upload_images(), is_disk_low);
+  if (is_disk_low && write.has_change_product_attributes()) {
+    return make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
+                          "the log's disks have too little free space for attribute changes");
+  }
   if (write.has_change_visibility()) {
     // The staged lists include the live ones.
     const DeferredRules& rules = summary.staged_rules ? *summary.staged_rules : summary.rules;

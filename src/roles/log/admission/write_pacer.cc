@@ -74,7 +74,8 @@ WriteCost estimate_write_cost(const pb::Write& write) {
   WriteCost cost{.work = std::min(work, ApplyBacklog::kMinWindow),
                  .priority = work <= kMaxSmallWriteWork ? Priority::kHigh : Priority::kMedium,
                  .is_upload = write.has_upload_images()};
-  if (cost.is_upload) {
+  if (cost.is_upload || write.has_change_product_attributes() ||
+      (write.has_change_merchant_attributes() && work > kMaxSmallWriteWork)) {
     cost.priority = Priority::kLow;
   } else if (write.has_relist_products()) {
     if (work > kMaxSmallWriteWork) cost.priority = Priority::kLow;

@@ -136,6 +136,7 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
         manifest_workers_.submit_request(respond, [=] {
           pb::ManifestResponse response;
           *response.mutable_manifest() = *state.manifest;
+          *response.mutable_schema() = state.schema->get_message();
           response.set_commit_position(state.position);
           response.set_uploaded_image_count(state.uploaded_image_count);
           response.set_log_time_ms(confirmation.time_ms);

@@ -10,6 +10,7 @@
 #include "cluster/visibility/filter_resolver.h"
 #include "cluster/visibility/rule_history.h"
 #include "roles/log/state/log_state_machine.h"
+#include "support/attribute_writes.h"
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
 
@@ -372,6 +373,41 @@ TEST(ImportedWriteTest, OnlyAnImportThatWritesItsFilesStagesAndOnlyAdds) {
     next.mutable_jobs(0)->mutable_import_plan()->set_are_files_written(true);
   });
   EXPECT_EQ(apply_staged(make_mode_write(2), import_id), pb::APPEND_OUTCOME_INVALID);
+}
+
+TEST(ImportedWriteTest, StagedMerchantAttributesApplyAtTheCommitAndYieldToOtherWrites) {
+  using namespace attributes;
+  LogFixture log;
+  log.apply_live_write(
+      make_declaration("rating", pb::ATTRIBUTE_TYPE_INTEGER, pb::ATTRIBUTE_TARGET_MERCHANT));
+  const auto make_write = [](MerchantId id, std::int32_t rating, std::optional<int> version) {
+    return make_attribute_write(
+        pb::ATTRIBUTE_TARGET_MERCHANT,
+        {make_attribute_change(id, {make_integer_value(0, rating)}, version)});
+  };
+  const auto format_merchant = [&](MerchantId id) {
+    const pb::AttributeChange* stored = log.follower.merchant_values->find_merchant(id);
+    return stored == nullptr ? "" : format_values(stored->values());
+  };
+  log.apply_live_write(make_write(1, 1, {}));
+  for (const bool commits : {false, true}) {
+    const std::uint64_t import_id = log.start_import();
+    for (const MerchantId id : {1, 2, 3}) {
+      pb::Write write = make_write(id, 9, 5);
+      write.mutable_import_origin()->set_import_id(import_id);
+      ASSERT_EQ(log.apply_write(write), pb::APPEND_OUTCOME_ACCEPTED);
+    }
+    log.restart_machine();
+    EXPECT_EQ(log.apply_write(make_write(3, 3, 5)), pb::APPEND_OUTCOME_IMPORT_PENDING);
+    log.apply_live_write(make_write(2, 2, {}));
+    EXPECT_EQ(format_merchant(3), "");
+    log.finish_import(commits);
+    EXPECT_EQ(format_merchant(1), "0=1");
+    EXPECT_EQ(format_merchant(2), "0=2");
+    EXPECT_EQ(format_merchant(3), commits ? "0=9" : "");
+    const auto values = log.machine->get_summary().state.merchant_values;
+    EXPECT_EQ(values->get_entries().get_size(), commits ? 3 : 2);
+  }
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "cluster/record/merchant_scan.h"
 #include "cluster/record/row_overrides.h"
 #include "cluster/record/versions.h"
+#include "roles/log/state/attribute_writes.h"
 #include "roles/log/state/level_3_rules.h"
 
 namespace kestrel::log {
@@ -30,6 +31,18 @@ pb::AppendResponse make_acceptance(LogPosition last_position) {
 pb::AppendResponse make_outdated_rejection(const pb::ImportOrigin& origin) {
   return make_rejection(pb::APPEND_OUTCOME_IMPORT_OUTDATED,
                         fmt::format("checked_position={} is too old", origin.checked_position()));
+}
+
+pb::AppendResponse make_stale_acceptance(LogPosition position) {
+  pb::AppendResponse response = make_acceptance(position);
+  response.set_are_all_items_stale(true);
+  return response;
+}
+
+pb::AppendResponse make_import_version_rejection() {
+  return make_rejection(
+      pb::APPEND_OUTCOME_IMPORT_PENDING,
+      "version: the bulk import in progress has an equal or higher one; retry after it");
 }
 
 // Replaces queued changes with their result, unless an import has ended since that was computed.
@@ -173,9 +186,15 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
   }
   pb::Write& write = *command.mutable_write();
   if (write.has_scan_page()) return apply_scan_page(std::move(write), time_ms);
-  pb::AppendResponse response = write.versions().empty()
-                                    ? apply_write(std::move(write), time_ms)
-                                    : apply_versioned_write(std::move(write), time_ms);
+  if (auto rejection = check_attributes(state_, write)) return *rejection;
+  pb::AppendResponse response;
+  if (!write.versions().empty()) {
+    response = apply_versioned_write(std::move(write), time_ms);
+  } else if (record::find_attribute_changes(write) != nullptr && !write.has_import_origin()) {
+    response = apply_attribute_changes(std::move(write), time_ms);
+  } else {
+    response = apply_write(std::move(write), time_ms);
+  }
   if (has_key && response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
     keys_.add_key(identity, response, time_ms, get_required_feature_level());
   }
@@ -189,20 +208,20 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
                                                             : pb::APPEND_OUTCOME_INVALID,
                           get_message(status));
   }
-  if (std::ssize(*stale_indexes) == write.versions_size()) {
-    pb::AppendResponse response = make_acceptance(state_.position);
-    response.set_are_all_items_stale(true);
-    return response;
-  }
+  if (std::ssize(*stale_indexes) == write.versions_size())
+    return make_stale_acceptance(state_.position);
   record::remove_stale_items(*stale_indexes, write);
   const std::vector<std::uint32_t> superseded = versions_.find_superseded_parts(write);
   record::remove_superseded_parts(superseded, write);
   // Such an item is stale if the import commits, and must apply if it does not.
   if (staged_versions_ && checks_import_conflicts() &&
       staged_versions_->has_higher_version(write)) {
-    return make_rejection(
-        pb::APPEND_OUTCOME_IMPORT_PENDING,
-        "version: the bulk import in progress has an equal or higher one; retry after it");
+    return make_import_version_rejection();
+  }
+  if (write.has_upload_images()) {
+    *entry_edit_.mutable_newer_attributes() = attribute_versions_.list_newer_values(
+        write.upload_images().product_ids(0), write.versions(0));
+    record::keep_newer_attributes(entry_edit_.newer_attributes(), write);
   }
   const bool may_scan = write.has_delete_merchants() && scans_merchants();
   if (!may_scan) {
@@ -217,6 +236,42 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
   entry_edit_.mutable_superseded_indexes()->Assign(superseded.begin(), superseded.end());
   pb::AppendResponse response = may_scan ? apply_merchant_deletion(std::move(write), time_ms)
                                          : apply_write(std::move(write), time_ms);
+  *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
+  return response;
+}
+
+std::optional<std::uint64_t> LogStateMachine::find_attribute_version(const pb::Write& write,
+                                                                     std::uint64_t id) const {
+  // A replacement or deletion of a product writes its attributes too.
+  if (write.has_change_product_attributes())
+    return std::max(attribute_versions_.find_version(id), versions_.find_product_version(id));
+  const pb::AttributeChange* stored = state_.merchant_values->find_merchant(id);
+  if (stored == nullptr || !stored->has_version()) return std::nullopt;
+  return stored->version();
+}
+
+pb::AppendResponse LogStateMachine::apply_attribute_changes(pb::Write write, TimeMs time_ms) {
+  const pb::AttributeChanges& changes = *record::find_attribute_changes(write);
+  const std::vector<std::uint32_t> stale_indexes = find_stale_changes(
+      changes, [&](std::uint64_t id) { return find_attribute_version(write, id); });
+  if (std::ssize(stale_indexes) == changes.changes_size())
+    return make_stale_acceptance(state_.position);
+  record::remove_stale_items(stale_indexes, write);
+  // Such a change is stale if the import commits, and must apply if it does not.
+  const auto precedes_import = [&](const pb::AttributeChange& change) {
+    if (!change.has_version()) return false;
+    if (write.has_change_product_attributes())
+      return staged_versions_ &&
+             change.version() <= staged_versions_->find_product_version(change.id());
+    const auto& staged = state_.staged_merchant_values;
+    const pb::AttributeChange* imported = staged ? (*staged)->find_merchant(change.id()) : nullptr;
+    return imported != nullptr && imported->has_version() &&
+           change.version() <= imported->version();
+  };
+  if (std::ranges::any_of(changes.changes(), precedes_import))
+    return make_import_version_rejection();
+  entry_edit_.mutable_stale_indexes()->Assign(stale_indexes.begin(), stale_indexes.end());
+  pb::AppendResponse response = apply_write(std::move(write), time_ms);
   *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
   return response;
 }
@@ -371,6 +426,7 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
     if (status.ok()) return std::nullopt;
     return make_rejection(pb::APPEND_OUTCOME_NO_SPACE, get_message(status));
   }
+  if (write.has_change_merchant_attributes()) return std::nullopt;  // See MerchantValues.
   const auto overrides = overrides_.collect_overrides(origin.checked_position());
   if (!overrides) return make_outdated_rejection(origin);
   const DeferredRules& rules = origin.import_id() != 0 && staged_rules_ ? *staged_rules_ : rules_;
@@ -421,6 +477,7 @@ void LogStateMachine::advance_version_time(TimeMs time_ms) {
     if (scans_merchants()) table.enable_positions(state_.position);
   };
   advance_table(versions_);
+  attribute_versions_.advance_time(time_ms);
   if (staged_versions_) advance_table(*staged_versions_);
 }
 
@@ -454,6 +511,8 @@ Status LogStateMachine::commit_record(pb::Record record) {
     table.add_versions(write, get_max_saved_position(record));
   });
   log_client::finish_staging(pending_import_id, *state_.manifest, versions_, staged_versions_);
+  for (const pb::AttributeChange& change : write.change_product_attributes().changes())
+    attribute_versions_.add_change(change, versions_.find_product_version(change.id()));
   if (pending_import_id != state_.manifest->pending_import().id()) scans_.clear_scans();
   scans_.add_record(record, versions_);
   entry_records_->push_back(std::move(record));
@@ -481,6 +540,8 @@ void LogStateMachine::publish_changes() {
                 versions_.get_size(),
                 versions_.get_view()};
     summary_.key_charge = keys_.get_charge();
+    summary_.attribute_version_bytes = attribute_versions_.get_memory_bytes();
+    summary_.oldest_attribute_version_age_ms = attribute_versions_.get_oldest_age_ms();
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();
@@ -527,6 +588,7 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
   parts.push_back(scans_.capture_snapshot());
+  parts.push_back(attribute_versions_.capture_snapshot());
   parts.push_back(versions_.capture_snapshot());
   if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
   return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
@@ -548,6 +610,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   keys_ = {};
   scans_.clear_scans();
   versions_.clear_versions();
+  attribute_versions_.clear_versions();
   const VersionTable empty_versions = versions_;
   staged_versions_.reset();
   std::vector<pb::IndexBlock> index_blocks;
@@ -573,6 +636,8 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
     if (block.has_merchant_scans()) scans_.restore_block(block.merchant_scans());
+    if (block.has_attribute_versions())
+      attribute_versions_.restore_block(block.attribute_versions());
     if (block.are_versions_staged()) {
       if (!staged_versions_) staged_versions_ = empty_versions;
       staged_versions_->restore_block(block.version_block());

@@ -4,6 +4,7 @@
 
 #include "cluster/log_client/log_state.h"
 #include "roles/log/replica/state_machine.h"
+#include "roles/log/state/attribute_versions.h"
 #include "roles/log/state/deduplication.h"
 #include "roles/log/state/deferred_rules.h"
 #include "roles/log/state/merchant_scans.h"
@@ -30,6 +31,8 @@ struct StateSummary {
   std::size_t version_count = 0;
   VersionTable::View versions = {};
   std::size_t key_charge = 0;  // See KeyTable::get_charge.
+  std::size_t attribute_version_bytes = 0;
+  TimeMs oldest_attribute_version_age_ms = 0;
 };
 
 // Returns the rejection, if any.
@@ -76,6 +79,7 @@ class LogStateMachine final : public replica::StateMachine {
   pb::AppendResponse apply_command(pb::LogCommand& command, const replica::CommittedEntry& entry);
   pb::AppendResponse apply_new_request(pb::LogCommand& command, TimeMs time_ms);
   pb::AppendResponse apply_versioned_write(pb::Write write, TimeMs time_ms);
+  pb::AppendResponse apply_attribute_changes(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_restored_records(pb::RecordList& list);
   // Requires a versioned deletion of merchants without stale items.
@@ -87,6 +91,9 @@ class LogStateMachine final : public replica::StateMachine {
   std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
   std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);
+  // Returns the version that a change of the attributes of a product or merchant must exceed.
+  std::optional<std::uint64_t> find_attribute_version(const pb::Write& write,
+                                                      std::uint64_t id) const;
   void stamp_delisted_images(pb::ImageUpload& upload);
   bool checks_import_conflicts() const;
   bool scans_merchants() const;
@@ -110,6 +117,7 @@ class LogStateMachine final : public replica::StateMachine {
   RequestTable requests_;
   KeyTable keys_;
   VersionTable versions_;
+  AttributeVersions attribute_versions_;
   MerchantScans scans_;
   RecordIndex index_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.

@@ -56,6 +56,7 @@ std::vector<pb::Write> apply_entry_edit(const pb::EntryEdit& edit, pb::Write wri
                              write);
   record::remove_superseded_parts(
       std::span(edit.superseded_indexes().data(), edit.superseded_indexes_size()), write);
+  record::keep_newer_attributes(edit.newer_attributes(), write);
   if (!edit.kept_products().empty()) *write.mutable_kept_products() = edit.kept_products();
   if (edit.has_staged_delistings()) {
     *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
@@ -76,6 +77,8 @@ std::vector<pb::Write> apply_entry_edit(const pb::EntryEdit& edit, pb::Write wri
 
 std::uint64_t count_positions(const pb::Write& write) {
   if (write.has_update_manifest()) return write.update_manifest().reserved_position_count() + 1;
+  if (write.has_declare_attributes()) return 1;
+  if (const auto* changes = record::find_attribute_changes(write)) return changes->changes_size();
   // The fields that the oneof does not hold are empty.
   return write.upload_images().image_ids_size() + write.delete_images().ids_size() +
          write.delete_products().ids_size() + write.delete_merchants().ids_size() +
@@ -199,6 +202,10 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_command_bytes(block.command_bytes() + edit.scan_completion().ByteSizeLong());
   for (const pb::KeptProducts& list : edit.kept_products())
     block.set_command_bytes(block.command_bytes() + list.ByteSizeLong());
+  for (const pb::AttributeValue& value : edit.newer_attributes()) {
+    block.set_command_bytes(block.command_bytes() +
+                            value.ByteSizeLong() * count_positions(records[0].write()));
+  }
   if (edit.ByteSizeLong() > 0) {
     edit.set_entry_offset(entry.index - block.first_entry_index());
     *block.add_entry_edits() = std::move(edit);
