@@ -106,11 +106,7 @@ class ReadExecution {
     if (targets_.empty()) return;
     const pb::SearchOperation& search = request.search();
     index::SearchQuery query = make_query(search);
-    MerchantFilter visibility =
-        search.ignores_visibility()
-            ? MerchantFilter::make_unrestricted()
-            : table.resolve_filter(view_.read_position, search.buyer_id(), search.buyer_region());
-    if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
+    MerchantFilter visibility = table.resolve_filter(view_.read_position, search);
     const std::vector<CategoryId> category_ids(search.category_ids().begin(),
                                                search.category_ids().end());
     query.category_ids = category_ids;

@@ -61,6 +61,7 @@ SegmentTable::SegmentTable(const NodeOptions& options)
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
   filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
+  merchant_index_.add_version(state.position, state.merchant_values);
   const MutexLock lock(writer_mutex_);
   oldest_readable_position_ = state.position;
   publish_position(state.position, state.time_ms, state.term);
@@ -75,6 +76,7 @@ bool SegmentTable::add_record(const pb::Record& record, const log_client::LogSta
     expire_before(position);
   }
   filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
+  merchant_index_.add_version(state.position, state.merchant_values);
   pending_records_.push_back(std::make_shared<DecodedRecord>(record));
   pending_time_ms_ = state.time_ms;
   has_pending_toggle_ |= add_relistings(*pending_records_.back(), pending_relisted_ids_);
@@ -112,6 +114,7 @@ void SegmentTable::expire_history(Clock::time_point now) {
 void SegmentTable::expire_before(LogPosition position) {
   oldest_readable_position_ = std::max(get_oldest_readable_position(), position);
   filter_resolver_.expire_versions(oldest_readable_position_);
+  merchant_index_.expire_versions(oldest_readable_position_);
   for (const auto& [segment_id, segment] : *state_.segments) {
     segment->expire_history(oldest_readable_position_);
   }
@@ -208,10 +211,22 @@ ServingState SegmentTable::get_state() const {
   return state_;
 }
 
-MerchantFilter SegmentTable::resolve_filter(LogPosition read_position, BuyerId buyer_id,
-                                            std::string_view region) const {
-  auto filter = filter_resolver_.resolve_filter(read_position, buyer_id, region);
-  return filter ? *std::move(filter) : MerchantFilter();
+MerchantFilter SegmentTable::resolve_filter(LogPosition read_position,
+                                            const pb::SearchOperation& search) const {
+  std::optional<MerchantFilter> filter =
+      search.ignores_visibility() ? MerchantFilter::make_unrestricted()
+                                  : filter_resolver_.resolve_filter(
+                                        read_position, search.buyer_id(), search.buyer_region());
+  if (!filter) return {};
+  const std::span<const MerchantId> named_ids(search.merchant_ids().data(),
+                                              search.merchant_ids_size());
+  if (!named_ids.empty()) filter->restrict_to(named_ids);
+  for (const MerchantId merchant_id : search.excluded_merchant_ids()) {
+    // An ordinal is never freed, so a search must not assign one.
+    if (find_merchant_ordinal(merchant_id)) filter->remove_merchant(merchant_id);
+  }
+  merchant_index_.apply_filter(read_position, search.merchant_filter(), *filter);
+  return *std::move(filter);
 }
 
 Status SegmentTable::replay_batch(ServedSegment& segment, const RecordBatch& records) {

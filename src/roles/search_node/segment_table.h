@@ -12,6 +12,8 @@
 
 #include "base/mutex.h"
 #include "base/worker_pool.h"
+#include "cluster/attributes/merchant_index.h"
+#include "cluster/proto/search.pb.h"
 #include "cluster/visibility/filter_resolver.h"
 #include "roles/search_node/node_options.h"
 #include "roles/search_node/served_segment.h"
@@ -63,9 +65,9 @@ class SegmentTable {
   // Advances before history is freed. A read is valid if this does not exceed its read position
   // once it has finished.
   LogPosition get_oldest_readable_position() const { return oldest_readable_position_; }
-  // The merchants that a buyer sees. Empty if `read_position` has expired.
-  MerchantFilter resolve_filter(LogPosition read_position, BuyerId buyer_id,
-                                std::string_view region) const;
+  // The merchants that the buyer sees and the search's filters admit. Empty if `read_position` has
+  // expired.
+  MerchantFilter resolve_filter(LogPosition read_position, const pb::SearchOperation& search) const;
 
  private:
   void expire_before(LogPosition position) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
@@ -93,6 +95,7 @@ class SegmentTable {
 
   const NodeOptions& options_;
   visibility::FilterResolver filter_resolver_;
+  attributes::MerchantIndex merchant_index_;
   std::atomic<LogPosition> oldest_readable_position_ = 0;
   std::atomic<bool> is_memory_full_ = false;
   WorkerPool apply_pool_;
