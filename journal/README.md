@@ -123,6 +123,7 @@ are single runs on a loaded machine, and show only large effects.
 - [release-0.1.0](release-0.1.0.md): The figures that release 0.1.0 published
 - [scale](scale.md): 300 million images on separate machines
 - [shared-machines-100m](shared-machines-100m.md): 100 million images on eight shared machines
+- [time-at-3b](time-at-3b.md): Where the time goes at 3 billion images
 - [endpoint-timing](endpoint-timing.md): The load generator, and each endpoint against release 0.1.0
 - [comparison-with-0.2.0](comparison-with-0.2.0.md): One machine, overload and each endpoint against release 0.2.0
 
