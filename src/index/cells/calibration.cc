@@ -215,7 +215,9 @@ ScanFactorFinder make_factor_finder(const CellIndex& index, const CalibrationTar
                                     const Probes& probes) {
   std::vector<std::uint32_t> nodes;
   for (const auto lists : {&Probes::first_hits, &Probes::last_hits}) {
-    for (const Probe& probe : probes.*lists | std::views::join) nodes.push_back(probe.photo.node);
+    for (const std::vector<Probe>& list : probes.*lists) {
+      for (const Probe& probe : list) nodes.push_back(probe.photo.node);
+    }
   }
   const auto found = index.locate_nodes(nodes);
   absl::flat_hash_map<std::uint32_t, SlotLocation> locations;

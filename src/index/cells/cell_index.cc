@@ -31,8 +31,8 @@ std::size_t count_spare_tiles(const CellCounts& counts, const CellOptions& optio
 // Stores a value that searches may be reading, where both the old and the new one are valid.
 // Kernels read such values with vector loads, which cannot be declared atomic.
 template <typename T>
-[[gnu::noinline, gnu::no_sanitize("thread")]] void store_racy(T& target,
-                                                              std::type_identity_t<T> value) {
+[[gnu::noinline, gnu::no_sanitize_thread]] void store_racy(T& target,
+                                                           std::type_identity_t<T> value) {
   *static_cast<volatile T*>(&target) = value;
 }
 

@@ -1,5 +1,6 @@
 #include "index/hot/snapshot_builder.h"
 
+#include <absl/base/config.h>
 #include <gmock/gmock.h>
 #include <malloc.h>
 
@@ -70,7 +71,7 @@ TEST_F(SnapshotBuilderTest, BuildWithScratchFilesStoresCopiesAsUploadsDo) {
   }
 }
 
-#if !defined(__SANITIZE_ADDRESS__) && !defined(_GLIBCXX_TSAN)
+#if !defined(ABSL_HAVE_ADDRESS_SANITIZER) && !defined(_GLIBCXX_TSAN)
 // The buffers of threads and the partly used huge pages, for a million rows.
 constexpr double kFixedBytesPerRow = 24;
 

@@ -75,10 +75,9 @@ class WalkKernel {
   // A vector load cannot be atomic. It reads each byte as it was before or after a concurrent
   // store, and any resulting index is either valid or replaced.
   template <std::size_t kFirstSlot = 0>
-  [[gnu::no_sanitize("thread")]] static void unpack_list(const std::uint32_t* list,
-                                                         std::uint32_t owner,
-                                                         std::uint32_t node_count,
-                                                         std::uint32_t* slots) {
+  [[gnu::no_sanitize_thread]] static void unpack_list(const std::uint32_t* list,
+                                                      std::uint32_t owner, std::uint32_t node_count,
+                                                      std::uint32_t* slots) {
     const Unsigned words =
         *reinterpret_cast<const UnalignedWords*>(list + get_first_word(kFirstSlot));
     const Unsigned indexes =

@@ -1,12 +1,9 @@
 #include "index/cold/search/fiber_runner.h"
 
 #include <liburing.h>
+#include <sanitizer/asan_interface.h>
 #include <boost/context/fiber.hpp>
 #include <boost/context/protected_fixedsize_stack.hpp>
-
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/asan_interface.h>
-#endif
 
 #include <thread>
 #include <utility>
@@ -25,10 +22,8 @@ struct StackAllocator : context::protected_fixedsize_stack {
   StackAllocator() : context::protected_fixedsize_stack(kStackBytes) {}
 
   void deallocate(context::stack_context& stack) {
-#ifdef __SANITIZE_ADDRESS__
     // A fiber's outermost frames never return, and their poison would outlive the mapping.
-    __asan_unpoison_memory_region(static_cast<char*>(stack.sp) - stack.size, stack.size);
-#endif
+    ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - stack.size, stack.size);
     context::protected_fixedsize_stack::deallocate(stack);
   }
 };
