@@ -18,7 +18,7 @@ struct ImageRow {
   // 1 if the product is delisted at the position that the row's container reflects, otherwise 0.
   std::uint16_t is_delisted;
   CategoryId category_id;
-  std::uint32_t reserved;  // 0.
+  std::uint32_t attribute_id;  // In the AttributeTable that accompanies the row. 0 means no values.
   HalfVector vector;
 
   bool operator==(const ImageRow&) const = default;

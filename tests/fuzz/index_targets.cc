@@ -57,8 +57,8 @@ Result<Answers> read_row_file(const Path& path) {
   for (const row_file::Section& section : sections) {
     const auto rows = row_file::read_section(read_range, path.filename(), section);
     if (rows.ok()) {
-      answers.emplace_back(
-          fmt::format("{}{}", view_object_bytes(section), view_array_bytes(*rows)));
+      answers.emplace_back(fmt::format("{}{}{}", view_object_bytes(section),
+                                       view_array_bytes(rows->rows), rows->attributes.encode()));
     } else {
       answers.emplace_back(rows.status());
     }

@@ -9,7 +9,7 @@ inline Result<std::vector<ImageRow>> read_all_rows(store::ObjectStore& store,
   std::vector<ImageRow> rows;
   row_file::RowSets row_sets;
   *row_sets.Add() = row_set;
-  RETURN_IF_ERROR(row_file::read_row_sets(store, row_sets, [&](auto batch) {
+  RETURN_IF_ERROR(row_file::read_row_sets(store, row_sets, [&](auto batch, const AttributeTable&) {
     rows.insert(rows.end(), batch.begin(), batch.end());
     return Status();
   }));

@@ -39,6 +39,36 @@ bool has_ordered_positions(const HotDelta& delta) {
   return position <= delta.through.position && delta.after.position < delta.through.position;
 }
 
+struct AttributeChangeHeader {
+  ProductId product_id;
+  LogPosition position;
+};
+
+// Returns no bytes if the delta has no attributes.
+std::string encode_attributes(const HotDelta& delta) {
+  if (delta.attributes.get_size() == 0 && delta.attribute_changes.empty()) return "";
+  std::string bytes(view_object_bytes(std::uint64_t{delta.attribute_changes.size()}));
+  for (const AttributeChange& change : delta.attribute_changes) {
+    bytes.append(view_object_bytes(AttributeChangeHeader{change.product_id, change.position}));
+    append_attribute_words(change.words, bytes);
+  }
+  return bytes + delta.attributes.encode();
+}
+
+// Returns false for invalid bytes. `delta` must have its rows.
+bool decode_attributes(std::string_view bytes, HotDelta& delta) {
+  for (auto count = take_array<std::uint64_t>(bytes, 1)[0]; count > 0; --count) {
+    const auto header = take_array<AttributeChangeHeader>(bytes, 1)[0];
+    std::optional<AttributeValues> words = take_attribute_words(bytes);
+    if (!words) return false;
+    delta.attribute_changes.push_back({header.product_id, header.position, *std::move(words)});
+  }
+  std::optional<AttributeTable> attributes = AttributeTable::decode(bytes, delta.rows);
+  if (!attributes) return false;
+  delta.attributes = *std::move(attributes);
+  return true;
+}
+
 std::optional<HotDelta> find_delta(const pb::Segment& snapshot, const ChainSource& source,
                                    LogPosition after_position) {
   Result<HotDelta> delta = source.read_delta(after_position);
@@ -76,13 +106,15 @@ std::string encode_delta(const HotDelta& delta) {
                       static_cast<std::uint32_t>(delta.changes.size())};
   std::string bytes(view_object_bytes(header));
   bytes.append(view_array_bytes(delta.rows)).append(view_array_bytes(delta.changes));
-  return kFormat.add_frame(std::array{delta.after.term, delta.through.term}, bytes);
+  return kFormat.add_frame(std::array{delta.after.term, delta.through.term}, bytes,
+                           encode_attributes(delta));
 }
 
 Result<HotDelta> decode_delta(std::string_view bytes) {
   Header header{};
   std::array<std::uint64_t, 2> terms{};
-  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, terms, header));
+  std::string_view attributes;
+  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, terms, header, attributes));
   if (bytes.size() == header.row_count * sizeof(ImageRow) + header.change_count * sizeof(Change)) {
     HotDelta delta{header.index_checksum,
                    {header.after_position, header.after_time_ms, terms[0]},
@@ -90,7 +122,7 @@ Result<HotDelta> decode_delta(std::string_view bytes) {
                    header.evicted_position,
                    take_array<ImageRow>(bytes, header.row_count),
                    take_array<Change>(bytes, header.change_count)};
-    if (has_ordered_positions(delta)) return delta;
+    if (has_ordered_positions(delta) && decode_attributes(attributes, delta)) return delta;
   }
   return make_error(StatusCode::kDataLoss, "inconsistent hot delta: range=({}, {}] row_count={}",
                     header.after_position, header.through_position, header.row_count);

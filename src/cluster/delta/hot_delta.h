@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/image_row.h"
+#include "base/row_batch.h"
 #include "base/row_change.h"
 #include "cluster/log_client/log_client.h"
 
@@ -41,6 +41,8 @@ struct HotDelta {
   std::vector<ImageRow> rows;  // By position, each as it was uploaded.
   // The changes that matched a row, in log order. Each applies to the rows with lower positions.
   std::vector<Change> changes;
+  AttributeTable attributes;                       // Of `rows`.
+  std::vector<AttributeChange> attribute_changes;  // Those that matched a row, in log order.
 
   bool operator==(const HotDelta&) const = default;
 };

@@ -39,6 +39,21 @@ TEST(HotDeltaTest, MatchesTheGoldenFileWithTerms) {
   EXPECT_EQ(encode_delta(expected), bytes);
 }
 
+TEST(HotDeltaTest, MatchesTheGoldenFileWithAttributes) {
+  HotDelta expected = make_delta(100, 200);
+  expected.after.term = 5;
+  expected.through.term = 6;
+  expected.rows[0].attribute_id =
+      expected.attributes.add_values({{{0, AttributeKind::kInteger, 0, 990}}});
+  expected.attribute_changes = {
+      {2, 150, {{0, AttributeKind::kUnset, 0, 0}, {1, AttributeKind::kBoolean, 0, 1}}}};
+  const std::string bytes = read_file(KESTREL_TEST_DATA "/hot_delta_v3.bin").value();
+  EXPECT_EQ(decode_delta(bytes).value(), expected);
+  EXPECT_EQ(encode_delta(expected), bytes);
+  expected.rows[0].attribute_id = 2;
+  EXPECT_TRUE(absl::IsDataLoss(decode_delta(encode_delta(expected)).status()));
+}
+
 TEST(HotDeltaTest, RejectsEveryDamagedByteAndTruncation) {
   const std::string bytes = encode_delta(make_delta(100, 200));
   for (std::size_t index = 0; index < bytes.size(); ++index) {

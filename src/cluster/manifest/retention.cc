@@ -31,8 +31,9 @@ struct References {
   std::set<std::string> list_keys(std::string_view prefix = "") const {
     std::set<std::string> keys;
     for (const pb::Segment* segment : segments) {
-      const std::string& key = segment->index_file().key();
-      if (segment->has_index_file() && key.starts_with(prefix)) keys.insert(key);
+      for (const pb::ObjectReference* file : list_served_files(*segment)) {
+        if (file->key().starts_with(prefix)) keys.insert(file->key());
+      }
     }
     for (const pb::RowSet& row_set : row_sets) {
       if (!row_set.key_prefix().starts_with(prefix)) continue;
@@ -71,6 +72,13 @@ std::optional<std::uint64_t> parse_build_id(const std::string& key) {
       std::from_chars(key.data() + std::strlen(kBuildKeyPrefix), key.data() + key.size(), build_id);
   if (error != std::errc() || *end != '-') return std::nullopt;
   return build_id;
+}
+
+std::vector<const pb::ObjectReference*> list_served_files(const pb::Segment& segment) {
+  std::vector<const pb::ObjectReference*> files;
+  if (segment.has_index_file()) files.push_back(&segment.index_file());
+  if (segment.has_attribute_file()) files.push_back(&segment.attribute_file());
+  return files;
 }
 
 std::string make_row_file_key(const std::string& key_prefix, std::uint64_t file_index) {

@@ -42,4 +42,7 @@ inline constexpr const char* kImportTrainingPin = "import-training";
 void add_pin(pb::Manifest& manifest, const std::string& name, TimeMs expires_at_ms);
 void remove_pin(pb::Manifest& manifest, const std::string& name);
 
+// Returns those of the segment's index file and attribute file that it has.
+std::vector<const pb::ObjectReference*> list_served_files(const pb::Segment& segment);
+
 }  // namespace kestrel::manifest

@@ -1,7 +1,11 @@
 #include "cluster/record/decoding.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cstring>
+
+#include "cluster/record/attribute_words.h"
 
 namespace kestrel::record {
 
@@ -50,6 +54,21 @@ std::span<const MerchantId> list_import_masks(const pb::Write& write) {
   return {ids.data(), static_cast<std::size_t>(ids.size())};
 }
 
+std::vector<AttributeChange> list_attribute_changes(const pb::Record& record) {
+  std::vector<AttributeChange> changes;
+  absl::flat_hash_map<ProductId, std::size_t> indexes;
+  LogPosition position = record.first_position();
+  for (const pb::AttributeChange& item : record.write().change_product_attributes().changes()) {
+    const auto [entry, is_first] = indexes.try_emplace(item.id(), changes.size());
+    if (is_first) changes.push_back({.product_id = item.id()});
+    AttributeChange& change = changes[entry->second];
+    change.position = position++;
+    change.words = merge_attribute_changes(change.words, pack_attributes(item.values()));
+  }
+  std::ranges::sort(changes, {}, &AttributeChange::position);
+  return changes;
+}
+
 std::span<const ProductId> find_kept_products(const KeptProductLists& lists,
                                               MerchantId merchant_id) {
   const auto list =
@@ -62,7 +81,7 @@ LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position)
   return record.write().upload_images().replaces_product() ? record.last_position() : position;
 }
 
-Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
+Result<RowBatch> decode_rows(const pb::Record& record) {
   const pb::ImageUpload& upload = record.write().upload_images();
   const auto& selected_indexes = upload.selected_images().indexes();
   std::vector<ImageRow> rows(upload.has_selected_images() ? selected_indexes.size()
@@ -72,6 +91,7 @@ Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
                       "record lacks vectors: first_position={} image_count={} vector_bytes={}",
                       record.first_position(), rows.size(), upload.vectors().size());
   }
+  AttributeTable attributes;
   for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const int index = upload.has_selected_images() ? selected_indexes.at(row_index) : row_index;
     ImageRow& row = rows[row_index];
@@ -81,11 +101,13 @@ Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
            .position = record.first_position() + index,
            .uploaded_at_ms = record.time_ms()};
     if (index < upload.category_ids_size()) row.category_id = upload.category_ids(index);
+    if (index < upload.attributes_size())
+      row.attribute_id = attributes.add_values(pack_attributes(upload.attributes(index).values()));
     std::memcpy(&row.vector, &upload.vectors()[row_index * sizeof(HalfVector)], sizeof(HalfVector));
     row.is_delisted =
         std::ranges::binary_search(upload.delisted_indexes(), static_cast<std::uint32_t>(index));
   }
-  return rows;
+  return RowBatch{std::move(rows), std::move(attributes)};
 }
 
 void apply_staged_delistings(const pb::Record& record, std::uint64_t import_id,

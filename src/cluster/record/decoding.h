@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "base/image_row.h"
+#include "base/row_batch.h"
 #include "base/row_change.h"
 #include "cluster/proto/record.pb.h"
 
@@ -30,6 +30,10 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id =
 // those of list_row_changes. Only builders read such rows before the import commits.
 std::span<const MerchantId> list_import_masks(const pb::Write& write);
 
+// Returns one change for each product that `record` changes, by ascending position. Reads and
+// builds end at whole records, so a product's changes are merged, at the position of its last.
+std::vector<AttributeChange> list_attribute_changes(const pb::Record& record);
+
 using KeptProductLists = google::protobuf::RepeatedPtrField<pb::KeptProducts>;
 
 // Returns the ascending IDs of the products that the merchant's mask does not affect. Every user of
@@ -43,7 +47,7 @@ LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position)
 
 // Returns the rows that `record` adds, by ascending position: only the selected ones if it was read
 // with a VectorFilter. Returns kInternal for an upload that was read without its vectors.
-Result<std::vector<ImageRow>> decode_rows(const pb::Record& record);
+Result<RowBatch> decode_rows(const pb::Record& record);
 // Delists those of the record's `rows` whose product the import with this ID delists.
 void apply_staged_delistings(const pb::Record& record, std::uint64_t import_id,
                              std::span<ImageRow> rows);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/image_row.h"
+#include "base/row_batch.h"
 #include "io/store/file_transfer.h"
 
 namespace kestrel::row_file {
@@ -19,14 +19,16 @@ struct Section {
   LogPosition min_position = 0;
   LogPosition max_position = 0;
   TimeMs min_time_ms = 0;
+  std::uint64_t attribute_bytes = 0;  // Of the AttributeTable that follows the rows.
 };
 
 inline constexpr std::uint64_t kNoSection = UINT64_MAX;
 
 // Returns a file with rows[i] in section section_ids[i], unless that is kNoSection. Sections keep
-// the order of their rows.
+// the order of their rows. Without attribute values it has version 1, which every release reads.
 std::string encode_row_file(std::span<const ImageRow> rows,
-                            std::span<const std::uint64_t> section_ids);
+                            std::span<const std::uint64_t> section_ids,
+                            const AttributeTable& attributes = {});
 
 // Identifies a file's contents: the directory that it covers holds the checksum of every section.
 std::uint32_t get_file_checksum(std::string_view encoded_file);
@@ -37,7 +39,7 @@ std::uint32_t compute_file_checksum(std::span<const Section> directory);
 Result<std::vector<Section>> read_directory(const store::RangeReader& read_range,
                                             const std::string& key,
                                             std::uint32_t max_section_count = 0);
-Result<std::vector<ImageRow>> read_section(const store::RangeReader& read_range,
-                                           const std::string& key, const Section& section);
+Result<RowBatch> read_section(const store::RangeReader& read_range, const std::string& key,
+                              const Section& section);
 
 }  // namespace kestrel::row_file

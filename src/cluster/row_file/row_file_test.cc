@@ -56,7 +56,7 @@ TEST_F(RowFileTest, ReaderOfASortedSetOpensNoFileFarBeyondItsLastRow) {
   std::size_t row_count = 0;
   const auto read_first_rows = [&] {
     row_count = 0;
-    const auto count_rows = [&](std::span<const ImageRow> rows) {
+    const auto count_rows = [&](std::span<const ImageRow> rows, const AttributeTable&) {
       row_count += rows.size();
       return Status();
     };
@@ -98,6 +98,30 @@ TEST_F(RowFileTest, ReadsGoldenFile) {
   const auto rows = read_rows(*golden_store, "row_file_v1", 1, 7);
   ASSERT_OK(rows);
   EXPECT_EQ(*rows, (std::vector{make_row(0), make_row(2)}));
+}
+
+TEST_F(RowFileTest, MatchesGoldenFileWithAttributes) {
+  const AttributeValues price = {{0, AttributeKind::kInteger, 0, 990}};
+  const AttributeValues tags = {{2, AttributeKind::kTags, 0, 5}, {2, AttributeKind::kTags, 7, 1}};
+  RowSetWriter writer(*store, "set", 16);
+  ASSERT_OK(writer.add_row(make_row(0), 7));
+  ASSERT_OK(writer.add_row(make_row(1), 9, price));
+  ASSERT_OK(writer.add_row(make_row(2), 7, tags));
+  pb::RowSet row_set = writer.finish_files().value();
+  const std::string bytes = store->get_object("set-000000.rows").value();
+  EXPECT_EQ(bytes, read_file(KESTREL_TEST_DATA "/row_file_v2-000000.rows").value());
+
+  row_set.set_section_id(7);
+  row_set.set_max_section_count(2);
+  const RowBatch batch = read_file_rows(*store, row_set, 0).value();
+  ASSERT_EQ(batch.rows.size(), 2);
+  EXPECT_EQ(batch.rows[0], make_row(0));
+  EXPECT_TRUE(std::ranges::equal(batch.attributes.get_values(batch.rows[1]), tags));
+  std::string corrupt_bytes = bytes;
+  corrupt_bytes.back() ^= 1;
+  row_set.set_section_id(9);
+  EXPECT_OK(verify_file_rows(bytes, row_set, 0));
+  EXPECT_TRUE(absl::IsDataLoss(verify_file_rows(corrupt_bytes, row_set, 0)));
 }
 
 TEST_F(RowFileTest, ValidFileWithOtherRowsIsDataLoss) {

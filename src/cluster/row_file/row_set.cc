@@ -14,10 +14,8 @@ constexpr std::size_t kMaxFileDownloadCount = 6;
 constexpr std::size_t kMaxSectionDownloadCount = 24;
 constexpr std::size_t kMaxUploadCount = 3;
 
-Result<std::vector<ImageRow>> read_verified_rows(const store::RangeReader& read_range,
-                                                 const pb::RowSet& row_set,
-                                                 std::uint64_t file_index,
-                                                 const SectionFilter& select_section) {
+Result<RowBatch> read_verified_rows(const store::RangeReader& read_range, const pb::RowSet& row_set,
+                                    std::uint64_t file_index, const SectionFilter& select_section) {
   const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
   const auto sections = read_directory(read_range, key, row_set.max_section_count());
   if (absl::IsNotFound(sections.status())) {
@@ -35,16 +33,15 @@ Result<std::vector<ImageRow>> read_verified_rows(const store::RangeReader& read_
   const auto section = std::ranges::find(*sections, row_set.section_id(), &Section::id);
   if (section == sections->end() ||
       (select_section && select_section(*section) != SectionChoice::kRead)) {
-    return std::vector<ImageRow>();
+    return RowBatch();
   }
   return read_section(read_range, key, *section);
 }
 
 }  // namespace
 
-Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
-                                             std::uint64_t file_index,
-                                             const SectionFilter& select_section) {
+Result<RowBatch> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
+                                std::uint64_t file_index, const SectionFilter& select_section) {
   const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
   return read_verified_rows(std::bind_front(&store::ObjectStore::get_object_range, &store, key),
                             row_set, file_index, select_section);
@@ -64,11 +61,11 @@ Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,
 Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const RowVisitor& visit,
                      const SectionFilter& select_section) {
   std::vector<std::atomic<bool>> are_finished(row_sets.size());
-  std::deque<std::future<Result<std::vector<ImageRow>>>> downloads;
+  std::deque<std::future<Result<RowBatch>>> downloads;
   const auto visit_downloads = [&](std::size_t max_running_count) -> Status {
     for (; downloads.size() > max_running_count; downloads.pop_front()) {
-      ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, downloads.front().get());
-      RETURN_IF_ERROR(visit(rows));
+      ASSIGN_OR_RETURN(const RowBatch batch, downloads.front().get());
+      RETURN_IF_ERROR(visit(batch.rows, batch.attributes));
     }
     return {};
   };
@@ -93,8 +90,9 @@ Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const R
   return visit_downloads(0);
 }
 
-Status RowSetWriter::add_row(const ImageRow& row, std::uint64_t section_id) {
-  rows_.push_back(row);
+Status RowSetWriter::add_row(const ImageRow& row, std::uint64_t section_id,
+                             AttributeSpan attributes) {
+  rows_.emplace_back(row).attribute_id = attributes_.add_values(attributes);
   section_ids_.push_back(section_id);
   if (rows_.size() < rows_per_file_) return {};
   RETURN_IF_ERROR(uploads_.wait_for_uploads(kMaxUploadCount - 1));
@@ -110,7 +108,7 @@ Result<pb::RowSet> RowSetWriter::finish_files() {
 
 void RowSetWriter::start_upload() {
   std::string key = manifest::make_row_file_key(row_set_.key_prefix(), row_set_.file_count());
-  std::string bytes = encode_row_file(rows_, section_ids_);
+  std::string bytes = encode_row_file(rows_, section_ids_, std::exchange(attributes_, {}));
   row_set_.set_file_count(row_set_.file_count() + 1);
   row_set_.add_file_checksums(get_file_checksum(bytes));
   uploads_.start_upload([this, key = std::move(key), bytes = std::move(bytes)] {

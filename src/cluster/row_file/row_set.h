@@ -20,13 +20,12 @@ enum class SectionChoice {
 
 // Runs concurrently on several threads.
 using SectionFilter = std::function<SectionChoice(const Section&)>;
-using RowVisitor = std::function<Status(std::span<const ImageRow>)>;
+using RowVisitor = std::function<Status(std::span<const ImageRow>, const AttributeTable&)>;
 
 // Returns the row set's section of one file, or no rows if it has none. A missing file, or another
 // one than the row set describes, is kDataLoss. Without `select_section`, every section is read.
-Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
-                                             std::uint64_t file_index,
-                                             const SectionFilter& select_section = {});
+Result<RowBatch> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
+                                std::uint64_t file_index, const SectionFilter& select_section = {});
 
 // Applies the checks of read_file_rows to a file's contents.
 Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,
@@ -58,7 +57,8 @@ class RowSetWriter {
     row_set_.set_key_prefix(key_prefix);
   }
 
-  Status add_row(const ImageRow& row, std::uint64_t section_id);
+  // `attributes` replaces row.attribute_id.
+  Status add_row(const ImageRow& row, std::uint64_t section_id, AttributeSpan attributes = {});
   // Makes every added row durable. The result has only key_prefix, file_count and file_checksums.
   Result<pb::RowSet> finish_files();
 
@@ -68,6 +68,7 @@ class RowSetWriter {
   store::ObjectStore& store_;
   const std::size_t rows_per_file_;
   std::vector<ImageRow> rows_;
+  AttributeTable attributes_;
   std::vector<std::uint64_t> section_ids_;
   pb::RowSet row_set_;
   UploadQueue uploads_;

@@ -6,11 +6,20 @@
 #include "base/status.h"
 
 namespace kestrel::columns {
+namespace {
+
+std::atomic<std::uint64_t> retained_change_count = 0;
+
+}  // namespace
+
+std::uint64_t count_retained_changes() { return retained_change_count; }
 
 AttributeStore::AttributeStore(std::uint32_t max_row_count)
     : max_row_count_(max_row_count),
       runs_(max_row_count),
       history_flags_(reserve_words(count_words(max_row_count) + 1)) {}
+
+AttributeStore::~AttributeStore() { retained_change_count -= changes_.size(); }
 
 Column& AttributeStore::create_column(std::size_t attribute, AttributeKind kind) {
   if (columns_[attribute] == nullptr) {
@@ -55,9 +64,28 @@ void AttributeStore::append_row(bool continues_product, AttributeSpan values) {
   runs_.append_row(starts_run);
 }
 
-void AttributeStore::change_row(std::uint32_t row_index, AttributeSpan change,
+void AttributeStore::append_loaded_row(bool starts_run) {
+  run_count_ += starts_run ? 1 : 0;
+  runs_.append_row(starts_run);
+}
+
+void AttributeStore::overwrite_run(std::uint32_t run_index, AttributeSpan values) {
+  for (const auto& column : owned_columns_) column->store_value(run_index, {});
+  store_values(run_index, values);
+}
+
+void AttributeStore::change_rows(std::span<const std::uint32_t> row_indexes, AttributeSpan change,
+                                 LogPosition position) {
+  std::optional<std::uint32_t> previous_run;
+  for (const std::uint32_t row_index : row_indexes) {
+    const std::uint32_t run_index = runs_.find_run(row_index);
+    if (std::exchange(previous_run, run_index) != run_index)
+      change_run(run_index, change, position);
+  }
+}
+
+void AttributeStore::change_run(std::uint32_t run_index, AttributeSpan change,
                                 LogPosition position) {
-  const std::uint32_t run_index = runs_.find_run(row_index);
   AttributeValues values = load_values(run_index);
   if (apply_attribute_change(values, change) == values) return;
   if (run_index + 1 == run_count_) last_run_values_.reset();
@@ -68,6 +96,7 @@ void AttributeStore::change_row(std::uint32_t row_index, AttributeSpan change,
     changes_.push_back({position, std::exchange(last_sequence_by_run_[run_index], sequence),
                         run_index, std::move(values)});
   }
+  ++retained_change_count;
   Plane{history_flags_.data()}.store_bit(run_index, true);
   store_values(run_index, change);
 }
@@ -78,6 +107,7 @@ void AttributeStore::expire_history(LogPosition position) {
   for (; !changes_.empty() && changes_.front().position <= position; ++first_sequence_) {
     const std::uint32_t run_index = changes_.front().run_index;
     changes_.pop_front();
+    --retained_change_count;
     const auto last = last_sequence_by_run_.find(run_index);
     if (last->second != first_sequence_) continue;
     last_sequence_by_run_.erase(last);

@@ -24,26 +24,39 @@
 
 namespace kestrel::columns {
 
+// Counts the changes in the histories of all stores of the process. Each takes about 100 bytes.
+std::uint64_t count_retained_changes();
+
 class AttributeStore {
  public:
   // Only reserves address space, so a growing index passes the largest row count it may reach.
   explicit AttributeStore(std::uint32_t max_row_count);
+  ~AttributeStore();
+  AttributeStore(const AttributeStore&) = delete;
+  AttributeStore& operator=(const AttributeStore&) = delete;
 
   // Covers the next row. `continues_product` must be false unless the previous row has the same
   // product.
   void append_row(bool continues_product, AttributeSpan values);
-  // Changes the whole run of a covered row. Repeating it for another row of the run has no effect.
-  void change_row(std::uint32_t row_index, AttributeSpan change, LogPosition position);
+  // `row_indexes` are covered rows of one product. Changes the whole run of each.
+  void change_rows(std::span<const std::uint32_t> row_indexes, AttributeSpan change,
+                   LogPosition position);
   // Frees the history that only reads before `position` need.
   void expire_history(LogPosition position);
   // Frees the values of the rows below `first_row`, which nothing may read or change any more. One
   // more thread may call it.
   void release_rows(std::uint32_t first_row);
+
+  // The next three load a file, and keep no history.
+  void append_loaded_row(bool starts_run);
+  void overwrite_run(std::uint32_t run_index, AttributeSpan values);
   // Returns the column, and creates it if necessary. An attribute's kind never changes.
   Column& create_column(std::size_t attribute, AttributeKind kind);
 
   std::uint32_t get_row_count() const { return runs_.get_row_count(); }
+  std::uint32_t get_max_row_count() const { return max_row_count_; }
   std::uint32_t get_run_count() const;
+  bool has_changed() const { return last_change_position_ > 0; }
   // Defined for every row index.
   AttributeValues get_values(std::uint32_t row_index, LogPosition read_position) const;
   std::uint64_t get_memory_bytes() const;
@@ -69,6 +82,7 @@ class AttributeStore {
     AttributeValues replaced_values;
   };
 
+  void change_run(std::uint32_t run_index, AttributeSpan change, LogPosition position);
   AttributeValues load_values(std::uint32_t run_index) const;
   void store_values(std::uint32_t run_index, AttributeSpan words);
 

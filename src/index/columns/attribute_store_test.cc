@@ -5,7 +5,10 @@
 #include <random>
 #include <thread>
 
+#include "base/bytes.h"
+#include "base/file.h"
 #include "index/columns/attribute_matcher.h"
+#include "index/columns/store_file.h"
 
 namespace kestrel::columns {
 namespace {
@@ -102,7 +105,7 @@ TEST(AttributeStoreTest, MatchesAReferenceAtEveryPosition) {
       for (std::uint32_t row = 0; row < products.size(); ++row) {
         if (products[row] != product) continue;
         values[row] = apply_attribute_change(values[row], change);
-        store.change_row(row, change, position);
+        store.change_rows({&row, 1}, change, position);
       }
     }
     values_by_position.push_back(std::move(values));
@@ -113,6 +116,10 @@ TEST(AttributeStoreTest, MatchesAReferenceAtEveryPosition) {
     const std::vector<AttributeValues>& values = values_by_position[position];
     for (std::uint32_t row = 0; row < values.size(); ++row)
       ASSERT_EQ(store.get_values(row, position), values[row]) << position << " " << row;
+    AttributeStore loaded(kRowCount);
+    ASSERT_TRUE(load_store(encode_store(store, position), loaded).ok());
+    for (std::uint32_t row = 0; row < values.size(); ++row)
+      ASSERT_EQ(loaded.get_values(row, 0), values[row]) << position << " " << row;
     for (int count = 0; count < 30; ++count) {
       const std::vector<Condition> conditions = random.draw_conditions();
       const AttributeMatcher matcher(&store, conditions, position);
@@ -131,6 +138,33 @@ TEST(AttributeStoreTest, MatchesAReferenceAtEveryPosition) {
   }
 }
 
+TEST(AttributeStoreTest, MatchesTheGoldenFileAndDetectsEveryDamage) {
+  const AttributeValues first = {make_price(-3), {kStock, AttributeKind::kBoolean, 0, 1}};
+  const AttributeValues second = {make_price(2), {kColors, AttributeKind::kTags, 7, 1U << 31}};
+  AttributeStore store(3);
+  store.append_row(false, first);
+  store.append_row(true, first);
+  store.append_row(false, second);
+  std::string bytes = read_file(KESTREL_TEST_DATA "/attribute_file_v1.bin").value();
+  EXPECT_EQ(encode_store(store, 0), bytes);
+
+  AttributeStore loaded(3);
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    std::string corrupt_bytes = bytes;
+    corrupt_bytes[offset] ^= 1;
+    EXPECT_TRUE(absl::IsDataLoss(load_store(corrupt_bytes, loaded))) << offset;
+    EXPECT_TRUE(absl::IsDataLoss(load_store(bytes.substr(0, offset), loaded))) << offset;
+  }
+  ASSERT_TRUE(load_store(bytes, loaded).ok());
+  EXPECT_EQ(loaded.get_values(1, 0), first);
+  EXPECT_EQ(loaded.get_values(2, 0), second);
+  AttributeStore smaller(2);
+  EXPECT_TRUE(absl::IsDataLoss(load_store(bytes, smaller)));
+  bytes[16] = 99;
+  bytes.replace(8, 8, view_object_bytes(compute_checksum(bytes.substr(16))));
+  EXPECT_TRUE(absl::IsUnimplemented(load_store(bytes, loaded)));
+}
+
 TEST(AttributeStoreTest, ReadersSeeTheirPositionDuringChanges) {
   constexpr LogPosition kLastPosition = 3000;
   AttributeStore store(100);
@@ -141,7 +175,7 @@ TEST(AttributeStoreTest, ReadersSeeTheirPositionDuringChanges) {
   };
   const std::jthread writer([&] {
     for (LogPosition position = 1; position <= kLastPosition; ++position) {
-      store.change_row(70, {{make_price(get_price(position))}}, position);
+      store.change_rows({{70}}, {{make_price(get_price(position))}}, position);
       applied_position = position;
     }
   });

@@ -5,9 +5,10 @@
 
 namespace kestrel::columns {
 
-std::size_t Column::get_max_plane_count() const {
-  if (kind_ == AttributeKind::kTags) return kMaxPlaneCount;
-  return kFirstMagnitudePlane + (kind_ == AttributeKind::kInteger ? 31 : 1);
+std::size_t get_max_plane_count(AttributeKind kind) {
+  if (kind == AttributeKind::kInteger) return kFirstMagnitudePlane + 31;
+  if (kind == AttributeKind::kBoolean) return kFirstMagnitudePlane + 1;
+  return kind == AttributeKind::kTags ? kMaxPlaneCount : 0;
 }
 
 Plane Column::create_plane(std::size_t index) {

@@ -23,6 +23,9 @@ inline constexpr std::size_t kFirstMagnitudePlane = 2;  // The lowest bit.
 inline constexpr std::size_t kMaxPlaneCount = kTagWordCount * kTagsPerWord;
 inline constexpr std::uint32_t kPlanesPerLine = 8;
 
+// Returns 0 for a kind that no column has.
+std::size_t get_max_plane_count(AttributeKind kind);
+
 class Column {
  public:
   Column(AttributeKind kind, std::uint32_t max_run_count)
@@ -30,11 +33,10 @@ class Column {
 
   // `words` are those of this attribute, and empty to unset it.
   void store_value(std::uint32_t run_index, AttributeSpan words);
-  // Returns the plane, and allocates it if necessary. Requires index < get_max_plane_count().
+  // Returns the plane, and allocates it if necessary. Requires index < get_max_plane_count.
   Plane create_plane(std::size_t index);
 
   AttributeKind get_kind() const { return kind_; }
-  std::size_t get_max_plane_count() const;
   // No later plane is allocated. Every plane of a magnitude below it is.
   std::size_t get_plane_count() const { return plane_count_; }
   Plane get_plane(std::size_t index) const {

@@ -32,7 +32,7 @@ constexpr std::size_t kMinWorkingBytes = 16 << 20;
 
 // A row without the 8-bit code of its vector.
 struct EncodedRow {
-  std::array<char, offsetof(ImageRow, reserved)> fields;
+  std::array<char, offsetof(ImageRow, attribute_id)> fields;
   std::uint32_t photo_index : 31;
   std::uint32_t differs_from_first_copy : 1;  // In its refinement.
   std::uint64_t code_hash;

@@ -1,3 +1,3 @@
 kestrel_add_library(builder
-  DEPENDS kestrel_cold kestrel_delta kestrel_hot kestrel_log_client kestrel_record kestrel_routing kestrel_row_file
+  DEPENDS kestrel_delta kestrel_index_attributes kestrel_log_client kestrel_record kestrel_routing kestrel_row_file
   TEST_DEPENDS kestrel_bulk_import)

@@ -42,19 +42,21 @@ Result<RowSample> sample_rows(const TaskContext& context, const RowFilter& filte
       ++sampled_count;
       return true;
     };
-    const auto rows = load_rows(context, is_sampled, memory);
-    if (rows.ok()) return RowSample{{rows->begin(), rows->end()}, rows->size() * stride};
-    if (!absl::IsResourceExhausted(rows.status()) || sampled_count <= sample_size)
-      return rows.status();
+    const auto loaded = load_rows(context, is_sampled, memory);
+    if (loaded.ok())
+      return RowSample{{loaded->rows.begin(), loaded->rows.end()}, loaded->rows.size() * stride};
+    if (!absl::IsResourceExhausted(loaded.status()) || sampled_count <= sample_size)
+      return loaded.status();
   }
 }
 
 // Appends a segment to the last partition of `result`.
-Status add_segment(const TaskContext& context, std::pmr::vector<ImageRow> rows,
-                   const simd::ScratchSpace& scratch, pb::TaskResult& result) {
+Status add_segment(const TaskContext& context, LoadedRows loaded, const simd::ScratchSpace& scratch,
+                   pb::TaskResult& result) {
   const pb::BuildSpec& spec = context.task.build();
   // A handoff then finds the oldest rows in the first row files.
-  if (spec.is_hot()) sort_in_parallel(context.thread_count, std::span(rows), &ImageRow::position);
+  if (spec.is_hot())
+    sort_in_parallel(context.thread_count, std::span(loaded.rows), &ImageRow::position);
   std::uint64_t segment_count = 0;
   for (const pb::Partition& output : result.partitions()) segment_count += output.segments_size();
   if (segment_count == manifest::get_max_segment_count(spec)) {
@@ -65,7 +67,7 @@ Status add_segment(const TaskContext& context, std::pmr::vector<ImageRow> rows,
   }
   ASSIGN_OR_RETURN(*result.mutable_partitions()->rbegin()->add_segments(),
                    write_segment(context, spec.first_segment_id() + segment_count,
-                                 get_through_position(context), std::move(rows), scratch));
+                                 get_through_position(context), std::move(loaded), scratch));
   return {};
 }
 

@@ -43,6 +43,10 @@ void ChangeBlock::add_record(const pb::Record& record) {
                      !kept_products.empty(), import_id != 0, !import_masks.empty()});
     ids_.insert(ids_.end(), ids.begin(), ids.end());
   }
+  for (const auto& [product_id, position, words] : record::list_attribute_changes(record)) {
+    attribute_changes_.push_back({product_id, position, words.size()});
+    attribute_words_.insert(attribute_words_.end(), words.begin(), words.end());
+  }
 }
 
 Result<std::shared_ptr<const ChangeBlock>> ChangeCache::get_block(

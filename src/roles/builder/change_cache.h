@@ -16,7 +16,9 @@ class ChangeBlock {
   void add_record(const pb::Record& record);
   std::size_t get_memory_bytes() const {
     return sizeof(*this) + runs_.capacity() * sizeof(Run) +
-           ids_.capacity() * sizeof(std::uint64_t) + kept_product_bytes_;
+           ids_.capacity() * sizeof(std::uint64_t) + kept_product_bytes_ +
+           attribute_changes_.capacity() * sizeof(StoredChange) +
+           attribute_words_.capacity() * sizeof(AttributeWord);
   }
 
   // Calls visit(ChangeRun) in log order, for the records that start at or before `max_position`.
@@ -38,6 +40,17 @@ class ChangeBlock {
     }
   }
 
+  // Calls visit(product_id, position, words) in log order, through `max_position`.
+  template <typename Visit>
+  void visit_attribute_changes(LogPosition max_position, const Visit& visit) const {
+    AttributeSpan words = attribute_words_;
+    for (const StoredChange& change : attribute_changes_) {
+      if (change.position > max_position) return;
+      visit(change.product_id, change.position, words.first(change.word_count));
+      words = words.subspan(change.word_count);
+    }
+  }
+
   LogPosition after_position = 0;
   LogPosition through_position = 0;
 
@@ -52,6 +65,14 @@ class ChangeBlock {
     bool is_import_mask : 1;
   };
 
+  struct StoredChange {
+    ProductId product_id;
+    LogPosition position;
+    std::size_t word_count;
+  };
+
+  std::vector<StoredChange> attribute_changes_;
+  std::vector<AttributeWord> attribute_words_;
   std::vector<Run> runs_;
   std::vector<std::uint64_t> ids_;
   std::map<LogPosition, std::uint64_t> staged_import_ids_;         // By first_position.

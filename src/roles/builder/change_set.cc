@@ -21,6 +21,8 @@ void ChangeSet::add_record(const pb::Record& record) {
     for (std::size_t index = 0; index < ids.size(); ++index) add_change(run, index);
   }
   for (const MerchantId id : record::list_import_masks(record.write())) add_import_mask(id);
+  for (const AttributeChange& change : record::list_attribute_changes(record))
+    add_attribute_change(change.product_id, change.position, change.words);
 }
 
 void ChangeSet::add_import_mask(MerchantId merchant_id) {
@@ -67,7 +69,7 @@ void ChangeSet::add_matched_change(const delta::Change& change) {
 
 std::size_t ChangeSet::get_entry_count() const {
   return image_masks_.size() + product_masks_.size() + merchant_masks_.size() +
-         kept_product_count_ + listing_states_.size();
+         kept_product_count_ + listing_states_.size() + attribute_changes_.get_entry_count();
 }
 
 void ChangeSet::clear() {
@@ -75,6 +77,7 @@ void ChangeSet::clear() {
   partial_merchant_masks_.clear();
   kept_product_count_ = 0;
   listing_states_.clear();
+  attribute_changes_ = {};
 }
 
 std::size_t ChangeSet::compact_rows(std::span<ImageRow> rows) const {

@@ -9,6 +9,7 @@
 #include "base/image_row.h"
 #include "cluster/delta/hot_delta.h"
 #include "cluster/record/decoding.h"
+#include "roles/builder/attribute_changes.h"
 
 namespace kestrel::builder {
 
@@ -30,20 +31,25 @@ class ChangeSet {
   // With `selects_image`, the set is smaller, and valid only for the rows of those image IDs.
   explicit ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image = nullptr);
 
-  // The next three require log order.
+  // These four require log order.
   void add_record(const pb::Record& record);
   void add_change(const ChangeRun& run, std::size_t id_index);
   // A delta omits the changes that matched no row, so its listing changes spare the later rows.
   void add_matched_change(const delta::Change& change);
+  void add_attribute_change(ProductId product_id, LogPosition position, AttributeSpan words) {
+    attribute_changes_.add_change(product_id, position, words);
+  }
   std::size_t get_entry_count() const;
   void clear();
 
-  // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.
-  // For a row of such an import, every upload counts as later, and every delete since it began.
-  // Applying records that the rows already reflect is harmless if every later record follows.
+  // Removes the rows that a later delete or upload masks, and sets the listing state and the
+  // attributes of the rest. For a row of such an import, every upload counts as later, and every
+  // delete since it began. Applying records that the rows already reflect is harmless if every
+  // later record follows.
   template <typename Allocator>
-  void apply_to_rows(std::vector<ImageRow, Allocator>& rows) const {
+  void apply_to_rows(std::vector<ImageRow, Allocator>& rows, AttributeTable& attributes) const {
     rows.resize(compact_rows(rows));
+    attribute_changes_.apply_to_rows(rows, attributes);
   }
 
  private:
@@ -78,6 +84,7 @@ class ChangeSet {
   absl::flat_hash_map<MerchantId, std::vector<PartialMask>> partial_merchant_masks_;
   std::size_t kept_product_count_ = 0;  // Of partial_merchant_masks_.
   absl::flat_hash_map<ProductId, ListingState> listing_states_;
+  AttributeChanges attribute_changes_;
 };
 
 }  // namespace kestrel::builder

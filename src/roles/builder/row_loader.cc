@@ -46,8 +46,8 @@ class RowIdFilter {
   std::vector<std::uint64_t> words_;
 };
 
-Status replay_changes(const TaskContext& context, LogPosition position,
-                      std::pmr::vector<ImageRow>& rows) {
+Status replay_changes(const TaskContext& context, LogPosition position, LoadedRows& loaded) {
+  std::pmr::vector<ImageRow>& rows = loaded.rows;
   const LogPosition through_position = context.state.position;
   if (rows.empty() || position >= through_position) return {};
   const pb::Manifest& manifest = *context.state.manifest;
@@ -63,13 +63,17 @@ Status replay_changes(const TaskContext& context, LogPosition position,
         if (filter.may_contain(run.ids[index])) changes.add_change(run, index);
       }
     });
+    block->visit_attribute_changes(
+        through_position, [&](ProductId id, LogPosition change_position, AttributeSpan words) {
+          if (filter.may_contain(id)) changes.add_attribute_change(id, change_position, words);
+        });
     if (changes.get_entry_count() >= kMaxChangeSetEntries) {
-      changes.apply_to_rows(rows);
+      changes.apply_to_rows(loaded.rows, loaded.attributes);
       changes.clear();
     }
     position = block->through_position;
   }
-  changes.apply_to_rows(rows);
+  changes.apply_to_rows(loaded.rows, loaded.attributes);
   return {};
 }
 
@@ -89,10 +93,9 @@ const pb::Segment* find_continued_snapshot(const TaskContext& context) {
              : nullptr;
 }
 
-// Advances `rows`, which `add_rows` appends to, by the snapshot's deltas. Returns their end.
+// Advances `loaded`, which `add_rows` appends to, by the snapshot's deltas. Returns their end.
 Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& snapshot,
-                                 const row_file::RowVisitor& add_rows,
-                                 std::pmr::vector<ImageRow>& rows) {
+                                 const row_file::RowVisitor& add_rows, LoadedRows& loaded) {
   const delta::ChainSource source{
       .read_delta = [&](LogPosition after_position) -> Result<delta::HotDelta> {
         ASSIGN_OR_RETURN(const std::string bytes,
@@ -106,11 +109,13 @@ Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& 
   RETURN_IF_ERROR(delta::read_chain(snapshot, source, [&](const delta::HotDelta& delta) {
     RETURN_IF_ERROR(context.check_assignment());
     for (const delta::Change& change : delta.changes) changes.add_matched_change(change);
+    for (const AttributeChange& change : delta.attribute_changes)
+      changes.add_attribute_change(change.product_id, change.position, change.words);
     const auto begin = std::ranges::upper_bound(delta.rows, position, {}, &ImageRow::position);
     position = std::max(position, delta.through.position);
-    return add_rows({begin, delta.rows.end()});
+    return add_rows({begin, delta.rows.end()}, delta.attributes);
   }));
-  changes.apply_to_rows(rows);
+  changes.apply_to_rows(loaded.rows, loaded.attributes);
   if (position > context.task.log_after_position())
     spdlog::info("merged deltas: segment_id={} position={}", snapshot.id(), position);
   return position;
@@ -144,13 +149,14 @@ LogPosition get_through_position(const TaskContext& context) {
   return spec.is_hot() ? context.state.position : spec.through_position();
 }
 
-Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter,
-                                             simd::ScratchSpace& scratch) {
+Result<LoadedRows> load_rows(const TaskContext& context, const RowFilter& filter,
+                             simd::ScratchSpace& scratch) {
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(manifest::get_build_routing(
                                           *context.state.manifest, context.task.build())));
   ASSIGN_OR_RETURN(const RowLimit limit, find_row_limit(context, scratch.uses_files()));
   const std::uint64_t max_row_count = limit.get_max_row_count();
-  std::pmr::vector<ImageRow> rows(&scratch);
+  LoadedRows loaded{std::pmr::vector<ImageRow>(&scratch)};
+  std::pmr::vector<ImageRow>& rows = loaded.rows;
   // The margin bounds how often deleted rows are removed from a nearly full buffer.
   const std::uint64_t capacity = max_row_count + max_row_count / 16 + 1;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
@@ -159,7 +165,7 @@ Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const R
   // Only the rows that remain count against the limit.
   const auto apply_changes = [&](const TaskContext& part) {
     RETURN_IF_ERROR(
-        replay_changes(part, get_input_reflected_position(part, through_position), rows));
+        replay_changes(part, get_input_reflected_position(part, through_position), loaded));
     if (rows.size() <= max_row_count) return Status();
     return make_error(
         StatusCode::kResourceExhausted,
@@ -167,18 +173,20 @@ Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const R
         context.task.build().partition_id(), max_row_count, limit.resource_name,
         limit.available_bytes >> 20);
   };
-  const auto add_stored_rows = [&](std::span<const ImageRow> input) {
+  const auto add_stored_rows = [&](std::span<const ImageRow> input,
+                                   const AttributeTable& attributes) {
     for (const ImageRow& row : input) {
       if (!filter(row)) continue;
       if (rows.size() == capacity) RETURN_IF_ERROR(apply_changes(context));
-      rows.push_back(row);
+      rows.push_back(loaded.attributes.adopt_row(row, attributes));
     }
     return Status();
   };
-  const auto add_logged_rows = [&](std::span<const ImageRow> input) {
+  const auto add_logged_rows = [&](std::span<const ImageRow> input,
+                                   const AttributeTable& attributes) {
     for (const ImageRow& row : input) {
       if (router->assign_partition(row.vector) != context.task.build().partition_id()) continue;
-      RETURN_IF_ERROR(add_stored_rows({&row, 1}));
+      RETURN_IF_ERROR(add_stored_rows({&row, 1}, attributes));
     }
     return Status();
   };
@@ -189,13 +197,13 @@ Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const R
   if (const pb::Segment* snapshot = find_continued_snapshot(context)) {
     RETURN_IF_ERROR(read_input(context, context.task.log_after_position()));
     ASSIGN_OR_RETURN(const LogPosition position,
-                     apply_deltas(context, *snapshot, add_stored_rows, rows));
+                     apply_deltas(context, *snapshot, add_stored_rows, loaded));
     rest.task.clear_row_sets();
     rest.task.set_log_after_position(position);
   }
   RETURN_IF_ERROR(read_input(rest, through_position));
   RETURN_IF_ERROR(apply_changes(rest));
-  return rows;
+  return loaded;
 }
 
 }  // namespace kestrel::builder

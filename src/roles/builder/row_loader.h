@@ -7,12 +7,17 @@ namespace kestrel::builder {
 
 using RowFilter = std::function<bool(const ImageRow&)>;
 
+struct LoadedRows {
+  std::pmr::vector<ImageRow> rows;
+  AttributeTable attributes;
+};
+
 // The last position whose rows a build task includes.
 LogPosition get_through_position(const TaskContext& context);
 
 // Returns the rows of a build task's partition that pass `filter`, as of context.state.position.
 // They are stored in `scratch`. Returns kResourceExhausted if they are too many to build there.
-Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter,
-                                             simd::ScratchSpace& scratch);
+Result<LoadedRows> load_rows(const TaskContext& context, const RowFilter& filter,
+                             simd::ScratchSpace& scratch);
 
 }  // namespace kestrel::builder

@@ -6,8 +6,9 @@
 
 #include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
-#include "index/cold/search/cold_segment.h"
-#include "index/hot/hot_index.h"
+#include "index/attributes/cold_attributes.h"
+#include "index/attributes/hot_attributes.h"
+#include "index/columns/store_file.h"
 #include "io/store/directory_store.h"
 #include "io/store/pending_request.h"
 
@@ -17,24 +18,33 @@ namespace {
 struct OpenIndex {
   std::unique_ptr<index::SegmentIndex> index;
   std::vector<MerchantId> merchant_ids;
+  std::unique_ptr<columns::AttributeStore> attributes;
+  std::function<Result<AttributeValues>(const ImageRow&, LogPosition)> find_attributes;
 };
 
 Result<OpenIndex> open_index(Tier tier, const Path& path) {
-  std::vector<MerchantId> merchant_ids;
+  OpenIndex open;
   if (tier == Tier::kCold) {
     ASSIGN_OR_RETURN(auto segment, cold::ColdSegment::open(path));
     const auto& stored_ids = segment->get_file().resident.merchant_ids;
-    merchant_ids.assign(stored_ids.begin(), stored_ids.end());
-    return OpenIndex{std::move(segment), std::move(merchant_ids)};
+    open.merchant_ids.assign(stored_ids.begin(), stored_ids.end());
+    open.attributes = cold::create_attribute_store(*segment);
+    open.find_attributes =
+        std::bind_front(cold::find_attributes, std::cref(*segment), std::cref(*open.attributes));
+    open.index = std::move(segment);
+    return open;
   }
   ASSIGN_OR_RETURN(auto snapshot, hot::HotIndex::load_snapshot(path));
-  merchant_ids = snapshot->list_merchants();
-  return OpenIndex{std::move(snapshot), std::move(merchant_ids)};
+  open.merchant_ids = snapshot->list_merchants();
+  open.attributes = hot::create_attribute_store();
+  open.find_attributes =
+      std::bind_front(hot::find_attributes, std::cref(*snapshot), std::cref(*open.attributes));
+  open.index = std::move(snapshot);
+  return open;
 }
 
-Result<std::vector<ImageRow>> read_rows_with_retries(const TaskContext& context,
-                                                     const pb::RowSet& row_set,
-                                                     std::uint64_t file_index) {
+Result<RowBatch> read_rows_with_retries(const TaskContext& context, const pb::RowSet& row_set,
+                                        std::uint64_t file_index) {
   const Deadline deadline = make_deadline(context.read_error_timeout);
   const store::PendingRequest request;
   while (true) {
@@ -52,12 +62,12 @@ Result<std::vector<LogPosition>> copy_intact_rows(const TaskContext& context,
   std::vector<LogPosition> positions;
   for (const pb::RowSet& row_set : segment.row_sets()) {
     for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
-      const auto rows = read_rows_with_retries(context, row_set, index);
-      if (absl::IsDataLoss(rows.status())) continue;
-      RETURN_IF_ERROR(rows.status());
-      for (const ImageRow& row : *rows) {
+      const Result<RowBatch> batch = read_rows_with_retries(context, row_set, index);
+      if (absl::IsDataLoss(batch.status())) continue;
+      RETURN_IF_ERROR(batch.status());
+      for (const ImageRow& row : batch->rows) {
         positions.push_back(row.position);
-        RETURN_IF_ERROR(writer.add_row(row, 0));
+        RETURN_IF_ERROR(writer.add_row(row, 0, batch->attributes.get_values(row)));
       }
     }
   }
@@ -78,7 +88,9 @@ Status copy_lost_rows(const OpenIndex& source, index::ReadView view,
         return make_error(StatusCode::kInternal, "the index lists image_id={} but cannot find it",
                           image.image_id);
       }
-      RETURN_IF_ERROR(writer.add_row(*row, 0));
+      ASSIGN_OR_RETURN(const AttributeValues values,
+                       source.find_attributes(*row, view.read_position));
+      RETURN_IF_ERROR(writer.add_row(*row, 0, values));
     }
   }
   return {};
@@ -98,6 +110,12 @@ Result<pb::RowSet> recover_segment_rows(const TaskContext& context, Tier tier,
   RETURN_IF_ERROR(
       context.store.download_file(object.key(), {object.size_bytes(), object.checksum()}, path));
   ASSIGN_OR_RETURN(const OpenIndex source, open_index(tier, path));
+  if (segment.has_attribute_file()) {
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     context.store.get_object(segment.attribute_file().key()));
+    RETURN_IF_ERROR(
+        columns::load_store(bytes, segment.attribute_file().checksum(), *source.attributes));
+  }
 
   row_file::RowSetWriter writer(context.store, key_prefix, context.get_rows_per_file());
   ASSIGN_OR_RETURN(const auto intact_positions, copy_intact_rows(context, segment, writer));

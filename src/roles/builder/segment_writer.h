@@ -4,7 +4,7 @@
 
 #include "base/image_row.h"
 #include "index/simd/scratch_space.h"
-#include "roles/builder/task_context.h"
+#include "roles/builder/row_loader.h"
 
 namespace kestrel::builder {
 
@@ -16,7 +16,7 @@ bool needs_scratch_files(const pb::Task& task, std::uint64_t budget_bytes);
 // Builds and verifies the index file of `rows`, and stores it with their row files. Both are
 // durable on return. `rows` must reflect context.state.position.
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,
-                                  LogPosition through_position, std::pmr::vector<ImageRow> rows,
+                                  LogPosition through_position, LoadedRows loaded,
                                   const simd::ScratchSpace& scratch);
 
 }  // namespace kestrel::builder

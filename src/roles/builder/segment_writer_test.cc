@@ -30,7 +30,7 @@ TEST(SegmentWriterTest, PlannerCountsAnUnloadedColdSegmentAtItsRealSize) {
     rows.push_back({.image_id = id, .product_id = id, .merchant_id = mix_bits(id), .position = id});
     rows.back().vector = encode_half_vector(synthetic::embed_image(id));
   }
-  const pb::Segment segment = write_segment(context, 1, rows.size(), rows, scratch).value();
+  const pb::Segment segment = write_segment(context, 1, rows.size(), {rows}, scratch).value();
 
   const Path path = directory.get_path() / segment.index_file().key();
   const std::uint64_t loaded_bytes =

@@ -31,7 +31,7 @@ Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPos
                                               LogPosition stored_position) {
   const auto visit_rows = [&](const auto& visit) {
     return row_file::read_row_sets(context.store, context.task.row_sets(),
-                                   [&](std::span<const ImageRow> rows) {
+                                   [&](std::span<const ImageRow> rows, const AttributeTable&) {
                                      std::ranges::for_each(rows, visit);
                                      return context.check_assignment();
                                    });
@@ -106,11 +106,12 @@ Result<pb::TaskResult> run_shuffle_task(TaskContext context) {
   row_file::RowSetWriter writer(context.store, context.make_key_prefix() + "shuffle",
                                 get_shuffle_rows_per_file(context));
   absl::flat_hash_map<PartitionId, std::uint64_t> row_counts;
-  const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
+  const auto write_rows = [&](std::span<const ImageRow> rows,
+                              const AttributeTable& attributes) -> Status {
     for (const ImageRow& row : rows) {
       const PartitionId partition_id = router->assign_partition(row.vector);
       ++row_counts[partition_id];
-      RETURN_IF_ERROR(writer.add_row(row, partition_id));
+      RETURN_IF_ERROR(writer.add_row(row, partition_id, attributes.get_values(row)));
     }
     return {};
   };

@@ -34,18 +34,20 @@ class InputSelector {
   }
 
   // Skips the rows outside (after_position, through_position], which another source provides.
-  Status visit_selected_rows(std::span<const ImageRow> rows, LogPosition after_position,
-                             LogPosition through_position, const row_file::RowVisitor& visit) {
+  Status visit_selected_rows(std::span<const ImageRow> rows, const AttributeTable& attributes,
+                             LogPosition after_position, LogPosition through_position,
+                             const row_file::RowVisitor& visit) {
     std::size_t run_begin = 0;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const ImageRow& row = rows[index];
       if (row.position > after_position && row.position <= through_position &&
           observe_item(row.position, row.uploaded_at_ms))
         continue;
-      if (index > run_begin) RETURN_IF_ERROR(visit(rows.subspan(run_begin, index - run_begin)));
+      if (index > run_begin)
+        RETURN_IF_ERROR(visit(rows.subspan(run_begin, index - run_begin), attributes));
       run_begin = index + 1;
     }
-    return visit(rows.subspan(run_begin));
+    return visit(rows.subspan(run_begin), attributes);
   }
 
   InputEnd get_end() {
@@ -75,10 +77,10 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
                ? row_file::SectionChoice::kRead
                : row_file::SectionChoice::kSkipRest;
   };
-  const auto visit_section = [&](std::span<const ImageRow> rows) {
+  const auto visit_section = [&](std::span<const ImageRow> rows, const AttributeTable& attributes) {
     RETURN_IF_ERROR(context.check_assignment());
-    return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(),
-                                        visit_stored_rows);
+    return selector.visit_selected_rows(rows, attributes, task.after_position(),
+                                        task.log_after_position(), visit_stored_rows);
   };
   RETURN_IF_ERROR(
       row_file::read_row_sets(context.store, task.row_sets(), visit_section, select_section));
@@ -96,10 +98,10 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
         has_reached_limit = !selector.observe_item(
             std::max(record.first_position(), task.log_after_position() + 1), record.time_ms());
         if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
-        ASSIGN_OR_RETURN(std::vector<ImageRow> rows, record::decode_rows(record));
-        record::apply_staged_delistings(record, import_id, rows);
-        return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
-                                            visit_logged_rows);
+        ASSIGN_OR_RETURN(RowBatch batch, record::decode_rows(record));
+        record::apply_staged_delistings(record, import_id, batch.rows);
+        return selector.visit_selected_rows(batch.rows, batch.attributes, task.log_after_position(),
+                                            limit.max_position, visit_logged_rows);
       });
   if (!has_reached_limit) RETURN_IF_ERROR(status);
   return selector.get_end();

@@ -15,9 +15,9 @@ namespace {
 using row_file::RowSets;
 
 Status verify_row_sets(const TaskContext& context, const RowSets& row_sets) {
-  return row_file::read_row_sets(context.store, row_sets, [&](std::span<const ImageRow>) {
-    return context.check_assignment();
-  });
+  return row_file::read_row_sets(
+      context.store, row_sets,
+      [&](std::span<const ImageRow>, const AttributeTable&) { return context.check_assignment(); });
 }
 
 // Returns false if `row_sets` has none of the segment's.

@@ -271,7 +271,7 @@ TEST_F(TaskRunnerTest, SnapshotReadsDeltasInsteadOfTheLog) {
   add_record(1).mutable_relist_products()->add_ids(102);
   upload_images(2, 4);
   delta.through = get_end();
-  delta.rows = record::decode_rows(records.back()).value();
+  delta.rows = record::decode_rows(records.back()).value().rows;
   delta.changes = {{101, 6, RowChange::kDelistProduct},
                    {102, 7, RowChange::kDelistProduct},
                    {2, 8, RowChange::kMaskImage},
@@ -804,7 +804,8 @@ TEST(ChangeSetTest, ImportOfRelease020KeepsItsMasks) {
   std::vector<ImageRow> rows;
   rows.reserve(ids.size());
   for (const ImageId id : ids) rows.push_back(synthetic::make_image_row(id, 10 + id, 0));
-  changes.apply_to_rows(rows);
+  AttributeTable attributes;
+  changes.apply_to_rows(rows, attributes);
   EXPECT_THAT(rows, ElementsAre(testing::Field(&ImageRow::image_id, 2)));
 }
 

@@ -34,11 +34,11 @@ Status scrub_object(store::ObjectStore& store, const pb::ObjectReference& object
 
 Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
                      const std::function<void(std::uint64_t)>& throttle) {
-  if (segment.has_index_file())
-    RETURN_IF_ERROR(scrub_object(store, segment.index_file(), throttle));
+  for (const pb::ObjectReference* file : manifest::list_served_files(segment))
+    RETURN_IF_ERROR(scrub_object(store, *file, throttle));
   std::uint64_t row_count = 0;
-  RETURN_IF_ERROR(
-      row_file::read_row_sets(store, segment.row_sets(), [&](std::span<const ImageRow> rows) {
+  RETURN_IF_ERROR(row_file::read_row_sets(
+      store, segment.row_sets(), [&](std::span<const ImageRow> rows, const AttributeTable&) {
         row_count += rows.size();
         throttle(rows.size_bytes());
         return Status();
@@ -63,9 +63,9 @@ Result<std::set<SegmentId>> IncompleteSegmentFinder::list_incomplete_segments(
   std::set<SegmentId> segment_ids;
   for (const pb::Partition* partition : manifest::list_partitions(manifest)) {
     for (const pb::Segment& segment : partition->segments()) {
-      if (segment.has_index_file()) {
-        const store::ObjectInfo* object = find_object(segment.index_file().key());
-        if (object == nullptr || object->size_bytes < segment.index_file().size_bytes())
+      for (const pb::ObjectReference* file : manifest::list_served_files(segment)) {
+        const store::ObjectInfo* object = find_object(file->key());
+        if (object == nullptr || object->size_bytes < file->size_bytes())
           segment_ids.insert(segment.id());
       }
       for (const pb::RowSet& row_set : segment.row_sets()) {

@@ -109,7 +109,7 @@ Status run_gateway(const config::NodeContext& context) {
             .on_bootstrap = [&](const auto& state) { cluster.add_log_state(state); },
             .on_record =
                 [&](const pb::Record& record, const auto& state) {
-                  cluster.add_log_state(state, record::decode_rows(record).value());
+                  cluster.add_log_state(state, record::decode_rows(record).value().rows);
                 },
             .schedule = cluster.poll_schedule});
   // A refused connection sends a client to another gateway at once, whereas a search would wait for

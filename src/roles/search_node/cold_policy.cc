@@ -14,9 +14,10 @@ class ColdPolicy final : public SegmentPolicy {
         checkpointer_(context_.options, context_.cache, context_.table) {}
 
   std::uint64_t estimate_memory_bytes(const pb::Segment& segment) const override {
-    return segment.memory_bytes() > 0
-               ? segment.memory_bytes()
-               : segment.row_count() * index::kResidentBytesPerRow[Tier::kCold];
+    return segment.attribute_memory_bytes() +
+           (segment.memory_bytes() > 0
+                ? segment.memory_bytes()
+                : segment.row_count() * index::kResidentBytesPerRow[Tier::kCold]);
   }
 
   // The controller has placed a live segment by its real size.
@@ -31,6 +32,8 @@ class ColdPolicy final : public SegmentPolicy {
         ASSIGN_OR_RETURN(segment, open_cold_segment(assignment.segment, path));
         return {};
       }));
+      RETURN_IF_ERROR(context_.cache.read_attribute_file(
+          assignment, std::bind_front(&ServedSegment::load_attribute_file, segment)));
       load.set_segment(segment);
       checkpointer_.restore_masks(*segment);
       return {};

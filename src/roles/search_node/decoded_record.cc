@@ -12,7 +12,8 @@ constexpr std::size_t kWorkPerMerchant = 100'000;
 
 }  // namespace
 
-DecodedRecord::DecodedRecord(const pb::Record& record) {
+DecodedRecord::DecodedRecord(const pb::Record& record)
+    : attribute_changes_(record::list_attribute_changes(record)) {
   record_.set_first_position(record.first_position());
   record_.set_last_position(record.last_position());
   record_.set_time_ms(record.time_ms());
@@ -40,7 +41,7 @@ DecodedRecord::DecodedRecord(const pb::Record& record) {
 }
 
 std::size_t DecodedRecord::estimate_work() const {
-  std::size_t work = 0;
+  std::size_t work = attribute_changes_.size();
   for (const index::RowChangeRun& run : runs_) {
     work += run.ids.size() * (run.change == RowChange::kMaskMerchant ? kWorkPerMerchant : 1);
   }
@@ -58,27 +59,27 @@ void DecodedRecord::append_runs(LogPosition after_position,
   }
 }
 
-std::vector<ImageRow> DecodedRecord::select_rows(
-    const std::shared_ptr<const routing::Router>& router, PartitionId partition_id,
-    LogPosition after_position, std::uint64_t import_id) const {
+RowBatch DecodedRecord::select_rows(const std::shared_ptr<const routing::Router>& router,
+                                    PartitionId partition_id, LogPosition after_position,
+                                    std::uint64_t import_id) const {
   const MutexLock lock(mutex_);
-  if (rows_.empty()) {
-    Result<std::vector<ImageRow>> decoded = record::decode_rows(record_);
+  if (uploaded_.rows.empty()) {
+    Result<RowBatch> decoded = record::decode_rows(record_);
     KESTREL_CHECK(decoded.ok(), "{}", get_message(decoded.status()));
-    rows_ = *std::move(decoded);
+    uploaded_ = *std::move(decoded);
   }
   std::vector<PartitionId>& partition_ids = partition_ids_by_router_[router];
-  for (std::size_t index = partition_ids.size(); index < rows_.size(); ++index) {
-    partition_ids.push_back(router->assign_partition(rows_[index].vector));
+  for (std::size_t index = partition_ids.size(); index < uploaded_.rows.size(); ++index) {
+    partition_ids.push_back(router->assign_partition(uploaded_.rows[index].vector));
   }
-  std::vector<ImageRow> rows;
-  for (std::size_t index = 0; index < rows_.size(); ++index) {
-    if (partition_ids[index] == partition_id && rows_[index].position > after_position) {
-      rows.push_back(rows_[index]);
+  RowBatch selected;
+  for (std::size_t index = 0; index < uploaded_.rows.size(); ++index) {
+    if (partition_ids[index] == partition_id && uploaded_.rows[index].position > after_position) {
+      selected.add_rows({&uploaded_.rows[index], 1}, uploaded_.attributes);
     }
   }
-  record::apply_staged_delistings(record_, import_id, rows);
-  return rows;
+  record::apply_staged_delistings(record_, import_id, selected.rows);
+  return selected;
 }
 
 }  // namespace kestrel::search_node

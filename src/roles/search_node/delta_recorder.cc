@@ -10,14 +10,17 @@ DeltaRecorder::DeltaRecorder(std::uint64_t index_checksum, delta::RecordEnd star
       save_delta_(std::move(save_delta)),
       open_delta_{.index_checksum = index_checksum, .after = start, .through = start} {}
 
-void DeltaRecorder::add_record(delta::RecordEnd end, std::span<const ImageRow> rows,
-                               std::span<const delta::Change> changes,
-                               LogPosition evicted_position) {
+void DeltaRecorder::add_record(delta::RecordEnd end, const RowBatch& uploaded,
+                               std::span<const delta::Change> changes, LogPosition evicted_position,
+                               std::span<const AttributeChange> attribute_changes) {
   const MutexLock lock(mutex_);
   if (end.position <= open_delta_.through.position) return;
   open_delta_.through = end;
   open_delta_.evicted_position = std::max(open_delta_.evicted_position, evicted_position);
-  open_delta_.rows.insert(open_delta_.rows.end(), rows.begin(), rows.end());
+  for (const ImageRow& row : uploaded.rows)
+    open_delta_.rows.push_back(open_delta_.attributes.adopt_row(row, uploaded.attributes));
+  open_delta_.attribute_changes.insert(open_delta_.attribute_changes.end(),
+                                       attribute_changes.begin(), attribute_changes.end());
   open_delta_.changes.insert(open_delta_.changes.end(), changes.begin(), changes.end());
   if (end.position / interval_ == open_delta_.after.position / interval_ &&
       open_delta_.rows.size() < kMaxRowCount) {

@@ -21,8 +21,9 @@ class DeltaRecorder {
 
   // Adds the effect of the record that ends at `end`, unless it is already recorded. The index
   // that it was applied to lacks the rows through `evicted_position`.
-  void add_record(delta::RecordEnd end, std::span<const ImageRow> rows,
-                  std::span<const delta::Change> changes, LogPosition evicted_position);
+  void add_record(delta::RecordEnd end, const RowBatch& uploaded,
+                  std::span<const delta::Change> changes, LogPosition evicted_position,
+                  std::span<const AttributeChange> attribute_changes = {});
 
  private:
   const LogPosition interval_;

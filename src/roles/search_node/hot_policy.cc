@@ -43,7 +43,7 @@ class HotPolicy final : public SegmentPolicy {
         evictor_(context_) {}
 
   std::uint64_t estimate_memory_bytes(const pb::Segment& segment) const override {
-    return segment.index_file().size_bytes();
+    return segment.index_file().size_bytes() + segment.attribute_memory_bytes();
   }
 
   // A live segment may have grown into the margins before the node restarted.
@@ -104,6 +104,8 @@ class HotPolicy final : public SegmentPolicy {
     ASSIGN_OR_RETURN(const auto index, load_index(assignment));
     const auto segment =
         std::make_shared<HotSegment>(assignment.segment, assignment.partition_id, router, index);
+    RETURN_IF_ERROR(context_.cache.read_attribute_file(
+        assignment, std::bind_front(&ServedSegment::load_attribute_file, segment)));
     load.set_segment(segment);
     return delta_store_.restore_deltas(*segment, stop_token);
   }

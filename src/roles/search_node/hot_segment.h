@@ -29,11 +29,15 @@ class HotSegment final : public ServedSegment {
   std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
   void link_rows(const std::stop_token& stop_token, std::size_t max_row_count) override;
   void link_first_rows() override;
+  Result<AttributeValues> find_attributes(const ImageRow& row,
+                                          LogPosition read_position) const override;
 
  private:
   Status update_index(const RecordBatch& records, bool is_memory_full) override;
+  // Requires that the index has the delta's rows.
+  void restore_attributes(const delta::HotDelta& delta);
   // Returns the rows that were appended.
-  std::vector<ImageRow> append_rows(const DecodedRecord& record, bool is_memory_full);
+  RowBatch append_rows(const DecodedRecord& record, bool is_memory_full);
 
   const PartitionId partition_id_;
   const std::shared_ptr<const routing::Router> router_;

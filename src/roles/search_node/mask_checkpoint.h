@@ -17,6 +17,8 @@ struct MaskCheckpoint {
   TimeMs time_ms = 0;
   std::string encoded_flags;  // See index::RowStates::encode_flags.
   std::uint64_t term = 0;     // Of the last applied record.
+  // See columns::encode_store. Empty if they equal those of the segment's attribute file.
+  std::string encoded_attributes = {};
 
   bool operator==(const MaskCheckpoint&) const = default;
 };

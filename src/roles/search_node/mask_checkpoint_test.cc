@@ -30,6 +30,14 @@ TEST(MaskCheckpointFormatTest, MatchesGoldenFileWithATerm) {
   EXPECT_EQ(encode_checkpoint(expected), bytes);
 }
 
+TEST(MaskCheckpointFormatTest, MatchesGoldenFileWithAttributes) {
+  MaskCheckpoint expected{0x0123456789abcdef, 1234, 1'800'000'000'000, "\x04\x02", 5};
+  expected.encoded_attributes = read_file(KESTREL_TEST_DATA "/attribute_file_v1.bin").value();
+  const std::string bytes = read_file(KESTREL_TEST_DATA "/mask_checkpoint_v3.bin").value();
+  EXPECT_EQ(decode_checkpoint(bytes).value(), expected);
+  EXPECT_EQ(encode_checkpoint(expected), bytes);
+}
+
 TEST(MaskCheckpointFormatTest, LaterVersionIsUnimplemented) {
   std::string bytes = encode_checkpoint({});
   bytes[16] = 99;

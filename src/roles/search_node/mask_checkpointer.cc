@@ -12,6 +12,8 @@ namespace kestrel::search_node {
 namespace {
 
 constexpr auto kPollingInterval = std::chrono::milliseconds(500);
+// A checkpoint with attributes is about this many times as large, so it is as much rarer.
+constexpr LogPosition kAttributeIntervalFactor = 8;
 
 // Garbage collection removes this key together with the segment's file. Replicas overwrite each
 // other's checkpoints, which are interchangeable.
@@ -30,6 +32,12 @@ std::map<SegmentId, LogPosition> update_saved_positions(
         saved != saved_positions.end() ? saved->second : segment->get_initial_position();
   }
   return positions;
+}
+
+bool has_changed_attributes(const ServingState& state, SegmentId segment_id) {
+  const auto entry = state.segments->find(segment_id);
+  return entry != state.segments->end() &&
+         entry->second->get_checkpoint_target()->has_changed_attributes();
 }
 
 }  // namespace
@@ -77,7 +85,10 @@ void MaskCheckpointer::save_checkpoints(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(stop_token, kPollingInterval)) {
     saved_positions = update_saved_positions(table_.get_state(), saved_positions);
     for (auto& [segment_id, position] : saved_positions) {
-      if (!is_checkpoint_due(position)) continue;
+      const LogPosition delay = has_changed_attributes(table_.get_state(), segment_id)
+                                    ? (kAttributeIntervalFactor - 1) * options_.checkpoint_interval
+                                    : 0;
+      if (!is_checkpoint_due(position + delay)) continue;
       position = table_.get_state().applied_position;  // A failure waits for the next interval.
       const Status status = save_checkpoint(segment_id);
       if (status.ok()) continue;

@@ -7,9 +7,11 @@
 #include "base/bytes.h"
 #include "cluster/proto/packed_hit.h"
 #include "cluster/proto/search_methods.h"
+#include "cluster/record/attribute_words.h"
 #include "index/cold/search/segment_search.h"
 #include "index/common/capped_search.h"
 #include "index/hot/hot_index.h"
+#include "roles/search_node/attribute_filter.h"
 #include "roles/search_node/id_lister.h"
 #include "roles/search_node/image_sampler.h"
 
@@ -47,6 +49,11 @@ pb::Image& add_image(const Row& row, pb::ReadResponse& response) {
   image.set_position(row.position);
   image.set_uploaded_at_ms(row.uploaded_at_ms);
   return image;
+}
+
+void set_attributes(AttributeSpan values, pb::Image& image) {
+  if (!values.empty())
+    record::unpack_attributes(values, *image.mutable_attributes()->mutable_values());
 }
 
 index::SearchGoal convert_goal(pb::SearchGoal goal) {
@@ -110,6 +117,9 @@ class ReadExecution {
     const std::vector<CategoryId> category_ids(search.category_ids().begin(),
                                                search.category_ids().end());
     query.category_ids = category_ids;
+    const std::vector<columns::Condition> conditions =
+        convert_product_filter(search.product_filter());
+    query.conditions = conditions;
     query.view = view_;
     query.visibility = &visibility;
     query.budget = &budget;
@@ -223,10 +233,10 @@ class ReadExecution {
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
     for (const ReadableTarget& target : targets) {
       const pb::SegmentTarget& requested = request.targets(target.target_index);
-      search_targets.push_back(
-          {.index = target.segment->get_index(),
-           .routing_gap = requested.routing_gap(),
-           .max_score = requested.has_max_score() ? requested.max_score() : 1});
+      search_targets.push_back({.index = target.segment->get_index(),
+                                .routing_gap = requested.routing_gap(),
+                                .max_score = requested.has_max_score() ? requested.max_score() : 1,
+                                .attributes = target.segment->get_attributes()});
       if (request.client_id() != kRecallClientId) target.segment->count_search();
     }
     const index::SearchStatistics statistics = index::search_under_cap(
@@ -248,7 +258,11 @@ class ReadExecution {
 
   void add_hits(std::span<const index::Hit> hits, bool is_packed) {
     if (!is_packed) {
-      for (const index::Hit& hit : hits) add_image(hit, response_).set_score(hit.score);
+      for (const index::Hit& hit : hits) {
+        pb::Image& image = add_image(hit, response_);
+        image.set_score(hit.score);
+        set_attributes(get_attributes(hit), image);
+      }
       return;
     }
     std::string& bytes = *response_.mutable_packed_hits();
@@ -258,6 +272,18 @@ class ReadExecution {
                              hit.uploaded_at_ms, hit.score,      hit.category_id};
       bytes += view_array_bytes(std::span(&packed, 1));
     }
+    const auto may_have_values = [](const index::Hit& hit) {
+      return hit.attributes != nullptr && hit.row_index < hit.attributes->get_row_count();
+    };
+    if (std::ranges::none_of(hits, may_have_values)) return;
+    for (const index::Hit& hit : hits)
+      record::unpack_attributes(get_attributes(hit),
+                                *response_.add_hit_attributes()->mutable_values());
+  }
+
+  AttributeValues get_attributes(const index::Hit& hit) const {
+    if (hit.attributes == nullptr) return {};
+    return hit.attributes->get_values(hit.row_index, view_.read_position);
   }
 
   // Returns the outcome that `target` has if reading its index succeeds.
@@ -278,7 +304,11 @@ class ReadExecution {
     record_status(target, result.status());
     const std::optional<ImageRow> row = result.value_or(std::nullopt);
     if (!row) return;
+    const Result<AttributeValues> values =
+        target.segment->find_attributes(*row, view_.read_position);
+    if (!values.ok()) return record_status(target, values.status());
     pb::Image& image = add_image(*row, response_);
+    set_attributes(*values, image);
     image.set_is_delisted(row->is_delisted != 0);
     image.set_vector(std::string(view_array_bytes(row->vector)));
   }
@@ -331,7 +361,7 @@ Status validate_read(const pb::ReadRequest& request) {
                       "search has {} full_merchant_ids but {} full_merchant_scores",
                       search.full_merchant_ids_size(), search.full_merchant_scores_size());
   }
-  return {};
+  return validate_product_filter(search.product_filter());
 }
 
 pb::ReadResponse reject_read(const ServingState& state, const pb::ReadRequest& request,

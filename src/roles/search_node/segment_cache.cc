@@ -33,7 +33,7 @@ Status verify_file(const Path& path, const pb::ObjectReference& object) {
 // An operator may keep other files in the directory. See SegmentCache::get_path.
 bool is_cache_entry(const Path& path) {
   static const auto* const kPattern =
-      new std::regex(R"(\d+-[0-9a-f]{16}\.(index|masks|deltas)(\.[0-9a-f]{16}\.tmp)?)");
+      new std::regex(R"(\d+-[0-9a-f]{16}\.(index|attributes|masks|deltas)(\.[0-9a-f]{16}\.tmp)?)");
   return std::regex_match(path.filename().string(), *kPattern);
 }
 
@@ -74,6 +74,21 @@ Status SegmentCache::stream_file(const SegmentAssignment& assignment,
   return attribute_to_object(status);
 }
 
+Status SegmentCache::read_attribute_file(const SegmentAssignment& assignment,
+                                         const std::function<Status(std::string_view)>& load) {
+  const pb::Segment& segment = assignment.segment;
+  if (!segment.has_attribute_file()) return {};
+  const Path path = get_attribute_path(segment);
+  if (const Result<std::string> cached = read_file(path); cached.ok() && load(*cached).ok())
+    return {};
+  const Result<std::string> bytes = options_.store->get_object(segment.attribute_file().key());
+  Status status = bytes.ok() ? load(*bytes) : bytes.status();
+  if (absl::IsUnimplemented(status)) status.SetPayload(kUnknownVersionPayload, {});
+  // Without the copy, as on a full disk, the next start downloads the file again.
+  if (status.ok()) write_file_atomically(path, *bytes).IgnoreError();
+  return attribute_to_object(status);
+}
+
 bool SegmentCache::lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const {
   return needs_download(segment) && (!create_directories_durably(options_.cache_directory).ok() ||
                                      measure_free_bytes(options_.cache_directory) <
@@ -104,6 +119,7 @@ void SegmentCache::remove_index_file(const pb::Segment& segment) const {
 
 void SegmentCache::remove_file(const pb::Segment& segment) const {
   remove_index_file(segment);
+  remove_path(get_attribute_path(segment));
   remove_checkpoint(segment);
   remove_path(get_delta_directory(segment));
 }
@@ -112,6 +128,7 @@ void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> as
   std::set<Path> assigned_paths;
   for (const SegmentAssignment& assignment : assignments) {
     assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment),
+                           get_attribute_path(assignment.segment),
                            get_delta_directory(assignment.segment)});
   }
   // After a failed listing, the next call removes the files.
@@ -124,6 +141,10 @@ Path SegmentCache::get_path(const pb::Segment& segment) const {
   // The checksum keeps a disk from another cluster, which reuses segment IDs, from matching.
   return options_.cache_directory /
          fmt::format("{}-{:016x}.index", segment.id(), segment.index_file().checksum());
+}
+
+Path SegmentCache::get_attribute_path(const pb::Segment& segment) const {
+  return get_path(segment).replace_extension(".attributes");
 }
 
 Status SegmentCache::download_file(const SegmentAssignment& assignment) {

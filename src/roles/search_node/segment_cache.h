@@ -29,6 +29,10 @@ class SegmentCache {
   // Like open_file, but reads the store's object without caching it.
   Status stream_file(const SegmentAssignment& assignment,
                      const std::function<Status(const ByteSource&)>& read);
+  // Passes the contents of the segment's attribute file to `load`, unless it has none. Downloads it
+  // unless `load` accepts the cached copy. Its errors are those of open_file.
+  Status read_attribute_file(const SegmentAssignment& assignment,
+                             const std::function<Status(std::string_view)>& load);
   // True if a download would leave less than `reserve_bytes` free.
   bool lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const;
   DownloadPacer& get_pacer() { return pacer_; }
@@ -37,13 +41,14 @@ class SegmentCache {
   void remove_checkpoint(const pb::Segment& segment) const;
   Path get_delta_directory(const pb::Segment& segment) const;
   void remove_index_file(const pb::Segment& segment) const;
-  // Also removes the segment's mask checkpoint and deltas.
+  // Also removes the segment's attribute file, mask checkpoint and deltas.
   void remove_file(const pb::Segment& segment) const;
   // Also removes incomplete downloads, so no download may be running.
   void remove_unassigned_files(std::span<const SegmentAssignment> assignments) const;
 
  private:
   Path get_path(const pb::Segment& segment) const;
+  Path get_attribute_path(const pb::Segment& segment) const;
   Status download_file(const SegmentAssignment& assignment);
   store::RangeReader make_range_reader(const SegmentAssignment& assignment);
   std::uint64_t get_part_bytes() const;

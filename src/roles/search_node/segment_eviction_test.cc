@@ -124,7 +124,7 @@ TEST(DeltaRecorderTest, DeltaEndsAtTheRowLimitAndStillAtTheInterval) {
   });
   const std::vector<ImageRow> rows(1000);
   for (LogPosition position = 1000; position <= 30'000; position += 1000) {
-    recorder.add_record({position}, rows, {}, 0);
+    recorder.add_record({position}, {rows}, {}, 0);
   }
   EXPECT_THAT(end_positions, testing::ElementsAre(9000, 18'000, 20'000, 29'000));
 }

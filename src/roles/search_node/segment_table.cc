@@ -24,6 +24,7 @@ constexpr std::size_t kWorkPerThread = 4096;
 constexpr PerTier<std::size_t> kApplyThreadsPerCore = {1, 4};
 // The log's pacing keeps a node that applies toggles as they are written below this count.
 constexpr std::uint64_t kMaxRowChangeCount = 3'000'000;
+constexpr std::uint64_t kRowChangesPerAttributeChange = 2;  // By their memory.
 // The history of the rules may take this fraction of the node's memory, besides its newest change.
 constexpr std::uint64_t kRuleHistoryDivisor = 16;
 constexpr auto kSegmentExpiryInterval = std::chrono::milliseconds(250);
@@ -39,8 +40,9 @@ bool is_batch_full(const RecordBatch& records) {
          kBatchPositionCount;
 }
 
-// Adds the products that `record` relists to `relisted_ids`, and returns whether one was there
-// already. Until then, a batch adds at most four changes to the history of a row.
+// Adds the products that `record` relists or gives other attributes to `relisted_ids`, and returns
+// whether one was there already. Until then, a batch adds at most four changes to the history of a
+// row.
 bool add_relistings(const DecodedRecord& record, absl::flat_hash_set<ProductId>& relisted_ids) {
   std::vector<index::RowChangeRun> runs;
   if (!record.is_upload()) record.append_runs(0, runs);
@@ -49,6 +51,8 @@ bool add_relistings(const DecodedRecord& record, absl::flat_hash_set<ProductId>&
     if (run.change != RowChange::kRelistProduct) continue;
     for (const ProductId id : run.ids) is_repeated |= !relisted_ids.insert(id).second;
   }
+  for (const AttributeChange& change : record.get_attribute_changes(0))
+    is_repeated |= !relisted_ids.insert(change.product_id).second;
   return is_repeated;
 }
 
@@ -93,7 +97,9 @@ void SegmentTable::apply_pending_batch() {
   retain_records(records);
   pending_relisted_ids_.clear();
   if (std::exchange(has_pending_toggle_, false) &&
-      index::count_retained_row_changes() > kMaxRowChangeCount) {
+      index::count_retained_row_changes() +
+              kRowChangesPerAttributeChange * columns::count_retained_changes() >
+          kMaxRowChangeCount) {
     expire_before(state_.applied_position);
   }
 }

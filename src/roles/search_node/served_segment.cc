@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "index/columns/store_file.h"
+
 namespace kestrel::search_node {
 
-ServedSegment::ServedSegment(pb::Segment descriptor, std::shared_ptr<index::SegmentIndex> index)
+ServedSegment::ServedSegment(pb::Segment descriptor, std::shared_ptr<index::SegmentIndex> index,
+                             std::unique_ptr<columns::AttributeStore> attributes)
     : descriptor_(std::move(descriptor)),
       index_(std::move(index)),
+      attributes_(std::move(attributes)),
       initial_position_(descriptor_.reflected_position()),
       after_position_(descriptor_.after_position()),
       applied_position_(initial_position_) {}
@@ -25,6 +29,17 @@ void ServedSegment::apply_batch(const RecordBatch& records, bool is_memory_full)
 
 void ServedSegment::expire_history(LogPosition position) {
   if (index_) index_->expire_history(position);
+  if (attributes_) attributes_->expire_history(position);
+}
+
+Status ServedSegment::load_attribute_file(std::string_view bytes) {
+  return columns::load_store(bytes, descriptor_.attribute_file().checksum(), *attributes_);
+}
+
+index::IndexUsage ServedSegment::get_usage() const {
+  index::IndexUsage usage = index_ ? index_->get_usage() : index::IndexUsage();
+  if (attributes_) usage.memory_bytes += attributes_->get_memory_bytes();
+  return usage;
 }
 
 void ServedSegment::mark_corrupt(const Status& error) {

@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "cluster/proto/manifest.pb.h"
+#include "index/columns/attribute_store.h"
 #include "roles/search_node/decoded_record.h"
 #include "roles/search_node/mask_checkpoint.h"
 
@@ -16,6 +17,8 @@ class CheckpointTarget {
  public:
   // `position` must be readable.
   virtual MaskCheckpoint make_checkpoint(LogPosition position, TimeMs time_ms) const = 0;
+  // True if a checkpoint must hold the attributes, which makes it several times as large.
+  virtual bool has_changed_attributes() const = 0;
   // Requires that no record was applied. Changes nothing if `checkpoint` is another file's or is
   // older than the segment.
   virtual Status restore_checkpoint(const MaskCheckpoint& checkpoint) = 0;
@@ -31,12 +34,13 @@ class CheckpointTarget {
 // other methods are thread-safe.
 class ServedSegment {
  public:
-  ServedSegment(pb::Segment descriptor, std::shared_ptr<index::SegmentIndex> index);
+  ServedSegment(pb::Segment descriptor, std::shared_ptr<index::SegmentIndex> index,
+                std::unique_ptr<columns::AttributeStore> attributes = nullptr);
   virtual ~ServedSegment() = default;
 
   // Applies the items after get_applied_position(), and requires that no position is skipped.
-  // Once a row cannot be appended, the segment stops indexing and applies only masks and listing
-  // changes. If one of those fails, the segment is marked corrupt.
+  // Once a row cannot be appended, the segment stops indexing and applies only the changes of its
+  // rows. If one of those fails, the segment is marked corrupt.
   void apply_batch(const RecordBatch& records, bool is_memory_full);
   void expire_history(LogPosition position);
   LogPosition get_applied_position() const { return applied_position_; }
@@ -76,13 +80,24 @@ class ServedSegment {
   const pb::Segment& get_descriptor() const { return descriptor_; }
   // Null for a cold segment without rows.
   const index::SegmentIndex* get_index() const { return index_.get(); }
-  index::IndexUsage get_usage() const { return index_ ? index_->get_usage() : index::IndexUsage(); }
+  // Of the index's rows. Null without an index.
+  const columns::AttributeStore* get_attributes() const { return attributes_.get(); }
+  // Loads the contents of Segment.attribute_file. Requires that no record was applied.
+  Status load_attribute_file(std::string_view bytes);
+  // `row` is a result of the index's find_image at `read_position`.
+  virtual Result<AttributeValues> find_attributes(const ImageRow& /*row*/,
+                                                  LogPosition /*read_position*/) const {
+    return AttributeValues();
+  }
+  // Includes the attributes.
+  index::IndexUsage get_usage() const;
 
  protected:
   // Applies the items of `records` after get_applied_position() to the index.
   virtual Status update_index(const RecordBatch& /*records*/, bool /*is_memory_full*/) {
     return {};
   }
+  columns::AttributeStore& get_mutable_attributes() { return *attributes_; }
   void stop_indexing(LogPosition refused_position, const Status& error);
   // Requires that the segment is not served yet.
   void set_initial_position(LogPosition position);
@@ -94,6 +109,7 @@ class ServedSegment {
 
   const pb::Segment descriptor_;
   const std::shared_ptr<index::SegmentIndex> index_;
+  const std::unique_ptr<columns::AttributeStore> attributes_;
   LogPosition initial_position_;
   std::atomic<LogPosition> after_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;

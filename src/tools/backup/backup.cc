@@ -31,7 +31,8 @@ std::vector<pb::ObjectReference> list_build_objects(const pb::Manifest& pinned) 
   std::map<std::string, pb::ObjectReference> index_files;
   for (const pb::Partition* partition : manifest::list_partitions(pinned)) {
     for (const pb::Segment& segment : partition->segments()) {
-      index_files[segment.index_file().key()] = segment.index_file();
+      for (const pb::ObjectReference* file : manifest::list_served_files(segment))
+        index_files[file->key()] = *file;
     }
   }
   std::vector<pb::ObjectReference> objects;

@@ -159,7 +159,7 @@ class ImageExport {
     return changes;
   }
 
-  Result<std::vector<ImageRow>> read_rows(const RowSource& source) const {
+  Result<RowBatch> read_rows(const RowSource& source) const {
     if (source.row_set != nullptr) {
       auto rows = row_file::read_file_rows(store_, *source.row_set, source.file_index);
       if (!absl::IsDataLoss(rows.status())) return rows;
@@ -167,13 +167,14 @@ class ImageExport {
                         "{}; POST /v1/admin/rebuild repairs row files, so export again after it",
                         get_message(rows.status()));
     }
-    std::vector<ImageRow> rows;
+    RowBatch batch;
     RETURN_IF_ERROR(bulk_import::read_uploaded_rows(
-        read_records_, source.after_position, source.through_position, [&](auto uploaded) {
-          rows.insert(rows.end(), uploaded.begin(), uploaded.end());
+        read_records_, source.after_position, source.through_position,
+        [&](std::span<const ImageRow> rows, const AttributeTable& attributes) {
+          batch.add_rows(rows, attributes);
           return Status();
         }));
-    return rows;
+    return batch;
   }
 
   Result<std::uint64_t> write_part(std::span<const RowSource> sources, std::uint64_t pass,
@@ -181,13 +182,13 @@ class ImageExport {
                                    const std::string& name) const {
     PartWriter writer(options_.output_directory / name);
     for (const RowSource& source : sources) {
-      ASSIGN_OR_RETURN(std::vector<ImageRow> rows, read_rows(source));
-      std::erase_if(rows, [&](const ImageRow& row) {
+      ASSIGN_OR_RETURN(RowBatch batch, read_rows(source));
+      std::erase_if(batch.rows, [&](const ImageRow& row) {
         return row.position <= source.after_position || row.position > source.through_position ||
                !is_in_pass(pass, row.image_id);
       });
-      changes.apply_to_rows(rows);
-      RETURN_IF_ERROR(writer.add_rows(rows));
+      changes.apply_to_rows(batch.rows, batch.attributes);
+      RETURN_IF_ERROR(writer.add_rows(batch.rows));
     }
     return writer.finish_files();
   }

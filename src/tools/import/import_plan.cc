@@ -53,7 +53,7 @@ Result<Uploads> sample_uploads(const ClusterState& cluster) {
   Uploads uploads;
   const LogPosition reported_position = get_reported_position(cluster.status);
   PerTier<std::uint64_t> unreported_counts = {};
-  const auto add_rows = [&](std::span<const ImageRow> rows) {
+  const auto add_rows = [&](std::span<const ImageRow> rows, const AttributeTable&) {
     for (const ImageRow& row : rows) {
       const bool is_hot = row.position > cluster.manifest.watermark();
       if (is_hot)

@@ -31,6 +31,7 @@ Footprint measure_segment(const ClusterView& view, Tier tier, const pb::Partitio
     const double built_bytes = tier == Tier::kHot ? footprint.disk_bytes : segment.memory_bytes();
     footprint.memory_bytes =
         built_bytes > 0 ? built_bytes : footprint.row_count * index::kResidentBytesPerRow[tier];
+    footprint.memory_bytes += segment.attribute_memory_bytes();
   }
   return footprint;
 }

@@ -41,7 +41,7 @@ class CachedRecordTest : public testing::Test {
   std::vector<std::string> describe_rows(const pb::Record& record,
                                          const std::vector<PartitionId>& partition_ids) const {
     const auto router = routing::Router::create(manifest->hot().routing()).value();
-    const std::vector<ImageRow> rows = record::decode_rows(record).value();
+    const std::vector<ImageRow> rows = record::decode_rows(record).value().rows;
     std::vector<std::string> descriptions;
     for (const ImageRow& row : rows) {
       if (std::ranges::count(partition_ids, router->assign_partition(row.vector)) == 0) continue;
@@ -64,7 +64,7 @@ TEST_F(CachedRecordTest, FilterKeepsEveryIdAndExactlyTheRowsOfItsPartitions) {
   const std::vector<std::string> expected_rows = describe_rows(original, {11, 13});
   EXPECT_THAT(expected_rows.size(), testing::AllOf(testing::Gt(0), testing::Lt(60)));
   EXPECT_EQ(describe_rows(record, {11, 12, 13}), expected_rows);
-  EXPECT_EQ(record::decode_rows(read_record({})).value().size(), 0);
+  EXPECT_EQ(record::decode_rows(read_record({})).value().rows.size(), 0);
   EXPECT_EQ(read_record({11}, /*with_vectors=*/false).write().upload_images().vectors(), "");
 }
 

@@ -153,7 +153,7 @@ class LogFixture {
       EXPECT_EQ(format_rules(*machine->compute_state().rules), format_rules(*live.rules));
     }
     ASSERT_EQ(apply_write(make_upload_write(0, kIdCount)), pb::APPEND_OUTCOME_ACCEPTED);
-    std::vector<ImageRow> rows = record::decode_rows(records.back()).value();
+    std::vector<ImageRow> rows = record::decode_rows(records.back()).value().rows;
     for (const Catalog* catalog : {&live, &staged}) {
       for (const ImageRow& row : rows) {
         EXPECT_EQ(row.is_delisted, catalog->delisted_ids.contains(row.product_id));

@@ -38,8 +38,8 @@ class MerchantScanTest : public VersionedLogTest {
       for (const auto& [change, ids] : record::list_row_changes(record.write())) {
         for (const std::uint64_t id : ids) mask_images(change, id);
       }
-      const Result<std::vector<ImageRow>> rows = record::decode_rows(record);
-      for (const ImageRow& row : rows.value()) {
+      const RowBatch batch = record::decode_rows(record).value();
+      for (const ImageRow& row : batch.rows) {
         catalog_[row.image_id] = {row.image_id, row.product_id, row.merchant_id, row.position};
         product_ids_.insert(row.product_id);
       }
