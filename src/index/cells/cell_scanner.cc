@@ -104,7 +104,7 @@ Status CellScanner::score_matches() {
   if (filter_.slot_filter != nullptr) {
     filter_.slot_filter->filter_tiles(matches);
     const auto is_empty = [](TileMatches tile) { return tile.slot_mask == 0; };
-    matches = matches.first(matches.size() - std::ranges::remove_if(matches, is_empty).size());
+    matches = {matches.begin(), std::remove_if(matches.begin(), matches.end(), is_empty)};
   }
   const bool tests_owners = !filter_.visible_owners.empty() && !skips_codes_;
   for (auto* array : {&nodes_, &slots_, &cells_})

@@ -14,7 +14,7 @@ constexpr TimeMs kAttributeHourMs = 3'600'000;
 constexpr TimeMs kAttributeRetentionMs = 170 * kAttributeHourMs;
 constexpr TimeMs kMaxAttributeTimeStepMs = kAttributeHourMs / 2;
 constexpr TimeMs kAttributeGenerationMs = 12 * kAttributeHourMs;
-constexpr std::size_t kFullGenerationCount = 32;
+constexpr std::size_t kFullVersionGenerationCount = 32;
 constexpr std::size_t kAttributeBlockBytes = 2 << 20;
 
 struct VersionedValue {
@@ -104,7 +104,7 @@ void AttributeVersions::add_change(const pb::AttributeChange& change,
 
 void AttributeVersions::append_entry(ProductId product_id, std::string_view entry) {
   if (generations_.empty() ||
-      generations_.back().get_memory_bytes() >= max_bytes_ / kFullGenerationCount ||
+      generations_.back().get_memory_bytes() >= max_bytes_ / kFullVersionGenerationCount ||
       elapsed_ms_ - generations_.back().first_time_ms >= kAttributeGenerationMs) {
     if (!generations_.empty()) generations_.back().entries->shrink_to_fit();
     generations_.push_back({.first_time_ms = elapsed_ms_});
