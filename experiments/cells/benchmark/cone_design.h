@@ -15,9 +15,9 @@ class ConeDesign final : public Design {
  public:
   ConeDesign(const NodeSet& set, const ConeOptions& options);
 
-  ScanFactorFinder make_finder(const CalibrationTarget& target,
-                               const Probes& probes) const override {
-    return make_factor_finder(*cells_, target, probes);
+  CalibratedRules calibrate_rules(const CalibrationTarget& target,
+                                  const CalibrationOptions& options) const override {
+    return cells::calibrate_rules(*cells_, target, options);
   }
   std::size_t get_memory_bytes() const override {
     return cells_->get_memory_bytes() - cells_->slot_owners.get_memory_bytes();

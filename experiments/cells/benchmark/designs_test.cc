@@ -135,9 +135,8 @@ CalibratedResults search_calibrated(const dataset::Dataset& data,
   const NodeSet set(data.rows, Tier::kCold, kThreadCount);
   const auto design = build_design("cones-64", set, kThreadCount);
   const Design& index = *design;
-  const DesignTarget target(index);
-  const Probes probes = make_probes(target, options);
-  const StopRule rule = select_rule(probes, index.make_finder(target, probes), target, options);
+  const CalibratedRules rules = index.calibrate_rules(DesignTarget(index), options);
+  const StopRule rule{rules.first_hit, rules.last_hit};
   CalibratedResults results;
   dataset::SearchResults actual;
   for (const Vector& query : data.queries) {
@@ -154,7 +153,7 @@ CalibratedResults search_calibrated(const dataset::Dataset& data,
 
 TEST(CellCalibrationTest, KeepsRecallWithoutScanningEveryCode) {
   const dataset::Dataset data = make_rows("reference", 48'000, 300);
-  const CalibratedResults results = search_calibrated(data, {256, 16});
+  const CalibratedResults results = search_calibrated(data, {512, 16});
   EXPECT_GE(results.recall, 0.97);
   EXPECT_GE(results.first_hit_recall, 0.99);
   EXPECT_LT(results.code_count / data.queries.size(), data.rows.size() / 4 / 2);
@@ -163,10 +162,10 @@ TEST(CellCalibrationTest, KeepsRecallWithoutScanningEveryCode) {
 TEST(CellCalibrationTest, OnlyFarProbesKeepTheRecallOfOutliersAndAlignedPhotos) {
   for (const char* name : {"outliers", "aligned"}) {
     const dataset::Dataset data = make_rows(name, 48'000, 300);
-    const CalibratedResults results = search_calibrated(data, {128, 48});
+    const CalibratedResults results = search_calibrated(data, {256, 48});
     EXPECT_GE(results.recall, 0.96) << name;
     EXPECT_GE(results.first_hit_recall, 0.99) << name;
-    EXPECT_LT(search_calibrated(data, {128, 0}).recall, 0.9) << name;
+    EXPECT_LT(search_calibrated(data, {256, 0}).recall, 0.9) << name;
   }
 }
 

@@ -17,7 +17,8 @@
 namespace kestrel::cells {
 namespace {
 
-const std::vector<std::string> kModeNames = {"match", "hits", "both", "exact_first_hit", "exact"};
+const std::vector<std::string> kModeNames = {"match", "joint",           "hits",
+                                             "both",  "exact_first_hit", "exact"};
 
 struct Options {
   dataset::DatasetOptions dataset{.query_count = 10'000,
@@ -76,19 +77,28 @@ class Benchmark {
       fmt::print("# {}: build_core_us_per_row={:.2f} bytes_per_row={:.2f}\n", name,
                  (get_process_cpu_us() - start_us) / set_.rows.size(),
                  static_cast<double>(design->get_memory_bytes()) / set_.rows.size());
-      const DesignTarget target(*design);
+      const DesignTarget target(
+          *design, [&](const Vector& vector, std::optional<ProductId> excluded_product_id,
+                       index::HitCollector& hits) {
+            const MerchantFilter visibility = MerchantFilter::make_unrestricted();
+            index::SearchQuery query{
+                .vector = vector, .goal = index::SearchGoal::kHits, .visibility = &visibility};
+            if (excluded_product_id) query.excluded_product_ids = {&*excluded_product_id, 1};
+            search_graph(query, hits);
+          });
       if (classes_.empty()) prepare_queries(*design);
       for (const double miss_scale : options_.miss_scales) {
         start_us = get_process_cpu_us();
-        const StopRule rule = select_rule(probes_, design->make_finder(target, probes_), target,
-                                          get_calibration_options(miss_scale));
+        const CalibratedRules rules =
+            design->calibrate_rules(target, get_calibration_options(miss_scale));
         const std::string label = miss_scale == 1 ? name : fmt::format("{}@{}", name, miss_scale);
-        fmt::print("# {}: calibration_core_s={:.1f}\n#  first_hit: {}\n#  last_hit: {}\n", label,
-                   (get_process_cpu_us() - start_us) / 1e6, format_rule(*rule.first_hit),
-                   format_rule(*rule.last_hit));
+        fmt::print(
+            "# {}: calibration_core_s={:.1f}\n#  first_hit: {}\n#  joint: {}\n#  last_hit: {}\n",
+            label, (get_process_cpu_us() - start_us) / 1e6, format_rule(rules.first_hit),
+            format_rule(rules.joint_first_hit), format_rule(rules.last_hit));
         for (const std::string& mode : options_.mode_names) {
           if (mode.starts_with("exact") && miss_scale != options_.miss_scales[0]) continue;
-          measure_mode(label, *design, rule, mode);
+          measure_mode(label, *design, rules, mode);
         }
       }
     }
@@ -105,16 +115,22 @@ class Benchmark {
 
   CalibrationOptions get_calibration_options(double miss_scale) const {
     CalibrationOptions options = options_.calibration;
-    options.miss_scale = miss_scale;
+    options.match_miss_scale = options.hit_miss_scale = miss_scale;
     options.thread_count = measurement_.thread_count;
     return options;
   }
 
-  // All designs share the probes and queries that the first one has made.
+  index::SearchStatistics search_graph(const index::SearchQuery& query,
+                                       index::HitCollector& hits) const {
+    index::SearchTarget target{.index = &graph_, .routing_gap = hits.is_full() ? 0.1F : 0};
+    const index::SearchStatistics statistics =
+        (options_.is_cold ? cold::search_segments : hot::search_indexes)(query, {&target, 1}, hits);
+    KESTREL_CHECK(target.status.ok(), "{}", get_message(target.status));
+    return statistics;
+  }
+
+  // All designs share the queries that the first one has made.
   void prepare_queries(const Design& index) {
-    const double start_us = get_process_cpu_us();
-    probes_ = make_probes(DesignTarget(index), get_calibration_options(1));
-    fmt::print("# probes: core_s={:.1f}\n", (get_process_cpu_us() - start_us) / 1e6);
     for (const std::string& name : options_.class_names) {
       PreparedClass prepared{
           make_query_class(name, corpus_, index, options_.directory, measurement_.thread_count)};
@@ -141,15 +157,12 @@ class Benchmark {
     if (!query_class.names_merchants) merchant_ids.clear();
     const auto measure_goal = [&](const std::string& label, index::SearchGoal goal) {
       const auto search = [&](std::size_t rank, index::HitCollector& hits) {
-        index::SearchTarget target{.index = &graph_, .routing_gap = hits.is_full() ? 0.1F : 0};
         const index::SearchStatistics statistics =
-            (options_.is_cold ? cold::search_segments : hot::search_indexes)(
-                {.vector = query_class.cases[rank].vector,
-                 .goal = goal,
-                 .visibility = &visibility,
-                 .merchant_ids = merchant_ids},
-                {&target, 1}, hits);
-        KESTREL_CHECK(target.status.ok(), "{}", get_message(target.status));
+            search_graph({.vector = query_class.cases[rank].vector,
+                          .goal = goal,
+                          .visibility = &visibility,
+                          .merchant_ids = merchant_ids},
+                         hits);
         return SetCounts{{}, statistics.distance_count, 0, statistics.page_read_count};
       };
       return measure_class(label, corpus_.data, query_class, search, prepared.seeds, measurement_);
@@ -179,17 +192,19 @@ class Benchmark {
     measure_class("list exact", corpus_.data, query_class, search, prepared.seeds, measurement_);
   }
 
-  void measure_mode(const std::string& label, const Design& index, StopRule rule,
+  void measure_mode(const std::string& label, const Design& index, const CalibratedRules& rules,
                     const std::string& mode) const {
     MeasurementOptions measurement = measurement_;
+    StopRule rule{rules.first_hit, rules.last_hit};
     if (mode == "match") rule.last_hit.reset();
+    if (mode == "joint") rule = {.first_hit = rules.joint_first_hit};
     if (mode == "hits") rule.first_hit.reset();
     if (mode == "exact_first_hit") rule = {.first_hit = kExactRule};
     if (mode == "exact") rule = {.last_hit = kExactRule};
     if (mode.starts_with("exact")) measurement.max_query_count = options_.proof_count;
     const bool follows_graph = mode != "hits" && mode != "both";
     for (const PreparedClass& prepared : classes_) {
-      if (mode == "match" && !prepared.has_graph_hits) continue;
+      if ((mode == "match" || mode == "joint") && !prepared.has_graph_hits) continue;
       std::vector<SetQuery> queries;
       for (const QueryCase& query : prepared.query_class.cases) {
         queries.push_back({query.vector, rule, prepared.query_class.get_filter()});
@@ -212,7 +227,6 @@ class Benchmark {
   const index::SegmentIndex& graph_;
   MeasurementOptions measurement_;
   NodeSet set_;
-  Probes probes_;
   std::vector<PreparedClass> classes_;
 };
 

@@ -22,8 +22,11 @@ class BoxIndex final : public Design {
   // Requires a set with a node.
   BoxIndex(const NodeSet& set, const BoxOptions& options);
 
-  ScanFactorFinder make_finder(const CalibrationTarget& target,
-                               const Probes& probes) const override;
+  CalibratedRules calibrate_rules(const CalibrationTarget& target,
+                                  const CalibrationOptions& options) const override {
+    return cells::calibrate_rules(
+        get_set().size(), [&](auto) { return make_finder(); }, target, options);
+  }
   std::size_t get_memory_bytes() const override;
 
  protected:
@@ -43,6 +46,7 @@ class BoxIndex final : public Design {
     std::uint32_t first_tile;  // Of block_boxes_.
   };
 
+  ScanFactorFinder make_finder() const;
   void train_basis();
   // `rotated` is in the basis of simd::rotate_vector.
   Column project_vector(const Vector& rotated) const;

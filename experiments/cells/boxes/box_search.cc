@@ -141,8 +141,7 @@ class BoxSearch {
 
 void BoxIndex::scan_cells(SetScorer& scorer) const { BoxSearch(*this, scorer).run_search(); }
 
-ScanFactorFinder BoxIndex::make_finder(const CalibrationTarget& /*target*/,
-                                       const Probes& /*probes*/) const {
+ScanFactorFinder BoxIndex::make_finder() const {
   std::vector<std::uint32_t> slots(get_set().size());
   for (std::uint32_t slot = 0; slot < slot_nodes_.size(); ++slot) {
     if (slot_nodes_[slot] != kNoNode) slots[slot_nodes_[slot]] = slot;

@@ -22,9 +22,8 @@ class Design {
     scorer.finish_search();
     return scorer.get_counts();
   }
-  // For calibration. The result borrows this index, and is invalid once that changes.
-  virtual ScanFactorFinder make_finder(const CalibrationTarget& target,
-                                       const Probes& probes) const = 0;
+  virtual CalibratedRules calibrate_rules(const CalibrationTarget& target,
+                                          const CalibrationOptions& options) const = 0;
   // Excludes the NodeSet, and the columns of filters.
   virtual std::size_t get_memory_bytes() const = 0;
 
@@ -42,7 +41,7 @@ class DesignTarget final : public CalibrationTarget {
   using GraphSearch =
       std::function<void(const Vector&, std::optional<ProductId>, index::HitCollector&)>;
 
-  // Borrows `design`. Without `search_graph`, the graph finds nothing.
+  // Borrows `design`. Without `search_graph`, a scan finds the hits.
   explicit DesignTarget(const Design& design, GraphSearch search_graph = nullptr)
       : design_(design), set_(design.get_set()), search_graph_(std::move(search_graph)) {}
 
@@ -51,8 +50,12 @@ class DesignTarget final : public CalibrationTarget {
     return draw_photo(hit.position - 1);
   }
   void search_graph(const Vector& query, std::optional<ProductId> excluded_product_id,
-                    index::HitCollector& hits) const override {
-    if (search_graph_) search_graph_(query, excluded_product_id, hits);
+                    const HitRule& hit_rule, index::HitCollector& hits) const override {
+    if (search_graph_) {
+      search_graph_(query, excluded_product_id, hits);
+    } else {
+      search_cells(query, excluded_product_id, {.last_hit = hit_rule}, hits);
+    }
   }
   void search_cells(const Vector& query, std::optional<ProductId> excluded_product_id,
                     const StopRule& rule, index::HitCollector& hits) const override {

@@ -2,247 +2,259 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <Eigen/Eigenvalues>
-#include <cmath>
-#include <ranges>
+#include <numeric>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "index/cells/cell_search.h"
-#include "index/cells/query_moves.h"
 #include "index/cells/vector_math.h"
 
 namespace kestrel::cells {
 namespace {
 
-using MissShares = std::array<double, kStageCount>;
+constexpr double kMatchMissShare = 0.009;
+// Of the graph and the scan together. Probes overstate the misses of the scan alone, but not these.
+constexpr double kJointMissShare = 0.006;
+constexpr double kHitMissShare = 0.013;
+// The stages lose probes in these proportions. The cell stage decides most of the work.
+constexpr std::array<double, kStageCount> kStageWeights = {0.3, 1, 0.25, 0.15, 0.08};
+// The graph searches for this share of the probes, times a stage's weight: those that need its
+// highest factors.
+constexpr double kSearchedShare = 0.08;
+// The scan of a joint rule loses at most this share by itself, in an index of kLargeNodeCount
+// nodes. A smaller index relies less on the graph, and runs more far probes, because both are cheap
+// there.
+constexpr double kMaxUnassistedMissShare = 0.06;
+constexpr double kLargeNodeCount = 3e6;
+// Below this size, where a scan of all codes takes about 0.2 ms, the shares fall in proportion.
+constexpr double kSmallNodeCount = 250'000;
 
-// The cell stage decides most of the work, so it gets most of the misses.
-constexpr MissShares kMatchMissShares = {0.0015, 0.006, 0.001, 0.001, 0.0005};
-constexpr MissShares kHitMissShares = {0.003, 0.010, 0.004, 0.002, 0.001};
-// The searches that create probes are wider than a calibrated one for the hits, but no proofs.
-constexpr HitRule kProbeRule = HitRule::make_uniform({0.4F, 0.3F, 0.3F, 0.4F, 0.4F});
-constexpr std::size_t kDirectionKindCount = 3;
+enum class Outcome : std::uint8_t { kUnknown, kMissed, kFound, kBeaten };
 
-std::vector<StoredPhoto> draw_sample(const CalibrationTarget& target,
-                                     const CalibrationOptions& options) {
-  constexpr std::size_t kMinSampleSize = 2048;
-  std::vector<std::optional<StoredPhoto>> photos(std::max(kMinSampleSize, options.stored_count));
-  run_in_parallel(options.thread_count, photos.size(), 1, [&](auto rank, auto, auto) {
-    if (!options.stop_token.stop_requested()) photos[rank] = target.draw_photo(mix_bits(rank + 1));
-  });
-  std::vector<StoredPhoto> sample;
-  for (const auto& photo : photos) {
-    if (photo) sample.push_back(*photo);
-  }
-  return sample;
-}
-
-std::vector<Vector> list_photo_vectors(std::span<const StoredPhoto> sample) {
-  std::vector<Vector> vectors(sample.size());
-  std::ranges::transform(sample, vectors.begin(), &StoredPhoto::vector);
-  return vectors;
-}
-
-// Returns the principal axis of the offsets of photos from their nodes.
-Vector find_spread_direction(std::span<const StoredPhoto> sample) {
-  Eigen::MatrixXf offsets(kDimension, sample.size());
-  for (std::size_t rank = 0; rank < sample.size(); ++rank)
-    offsets.col(rank) = view_column(sample[rank].vector) - view_column(sample[rank].node_vector);
-  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf> solver(offsets * offsets.transpose());
-  return convert_to_vector(solver.eigenvectors().rightCols<1>());
-}
-
-// Returns the directions in which the rows with the highest Mahalanobis distances stand out most.
-std::vector<Vector> find_outlier_directions(std::span<const StoredPhoto> sample) {
-  constexpr std::size_t kDirectionCount = 4;
-  Eigen::MatrixXf offsets(kDimension, sample.size());
-  for (std::size_t rank = 0; rank < sample.size(); ++rank)
-    offsets.col(rank) = view_column(sample[rank].vector);
-  offsets.colwise() -= Column(offsets.rowwise().mean());
-  Eigen::MatrixXf scatter = offsets * offsets.transpose();
-  scatter.diagonal().array() += 1e-3F;
-  const Eigen::MatrixXf gradients = scatter.inverse() * offsets;
-  Eigen::RowVectorXf distances = gradients.cwiseProduct(offsets).colwise().sum();
-  std::vector<Vector> directions(kDirectionCount);
-  for (Vector& direction : directions) {
-    Eigen::Index farthest = 0;
-    distances.maxCoeff(&farthest);
-    distances[farthest] = 0;
-    direction = convert_to_vector(gradients.col(farthest).normalized());
-  }
-  return directions;
-}
-
-class ProbeFactory {
- public:
-  ProbeFactory(const CalibrationTarget& target, std::span<const StoredPhoto> sample)
-      : target_(target),
-        sample_(sample),
-        region_directions_(list_photo_vectors(sample)),
-        spread_direction_(find_spread_direction(sample)),
-        outlier_directions_(find_outlier_directions(sample)) {}
-
-  void add_far_probes(std::uint64_t seed, Probes& probes) const {
-    std::mt19937_64 generator(seed);
-    const StoredPhoto& photo = sample_[generator() % sample_.size()];
-    const std::size_t kind = seed % kDirectionKindCount;
-    const Vector direction = kind == 0 ? spread_direction_
-                             : kind == 1
-                                 ? outlier_directions_[generator() % outlier_directions_.size()]
-                                 : draw_unit_vector(generator);
-    // From 0.7 to 6 times the photo's length. The first kind has no sign.
-    float offset = 0.7F * std::exp2(std::uniform_real_distribution<float>(0, 3.1F)(generator));
-    if (kind == 0 && generator() % 2 == 0) offset = -offset;
-    const Vector query = convert_to_vector(
-        (view_column(photo.vector) + offset * view_column(direction)).normalized());
-    add_hit_probes(query, find_other_products(query, photo, kExactRule), 1 + kind, probes);
-  }
-
-  void add_stored_probes(std::uint64_t seed, Probes& probes) const {
-    if (seed >= sample_.size()) return;
-    std::mt19937_64 generator(seed);
-    const StoredPhoto& photo = sample_[seed];
-    const auto hits = find_other_products(photo.vector, photo, kProbeRule);
-    if (hits.empty()) return;
-    add_hit_probes(photo.vector, hits, 0, probes);
-
-    // Noise in place of a part of this offset would give lower factors than some data needs.
-    const Vector query = move_query(photo.vector, region_directions_.draw_direction(generator),
-                                    photo.vector, get_leading_score(hits[0].score));
-    // Other partitions supply a hit as near as before, if the query leaves this one.
-    float score = hits[0].score;
-    for (const index::Hit& hit : find_other_products(query, photo, kProbeRule, 1))
-      score = std::max(score, hit.score);
-    if (compute_dot_product(query, photo.vector) > score)
-      probes.first_hits.back().push_back({query, photo, score});
-  }
-
- private:
-  std::vector<index::Hit> find_other_products(const Vector& query, const StoredPhoto& photo,
-                                              const HitRule& rule,
-                                              std::uint32_t limit = index::kCalibratedLimit +
-                                                                    1) const {
-    index::HitCollector hits(limit, true);
-    target_.search_cells(query, photo.product_id, {.last_hit = rule}, hits);
-    return hits.get_hits();
-  }
-
-  // A hit is the first one if those before it are hidden.
-  void add_hit_probes(const Vector& query, std::span<const index::Hit> hits, std::size_t list,
-                      Probes& probes) const {
-    for (std::size_t rank = 0; rank + 1 < hits.size(); ++rank) {
-      const std::optional<StoredPhoto> photo = target_.read_photo(hits[rank]);
-      if (!photo) continue;
-      probes.first_hits[list].push_back({query, *photo, hits[rank + 1].score});
-      probes.last_hits[list].push_back({query, *photo, hits.back().score});
-    }
-  }
-
-  const CalibrationTarget& target_;
-  std::span<const StoredPhoto> sample_;
-  RegionDirections region_directions_;
-  Vector spread_direction_;
-  std::vector<Vector> outlier_directions_;
+// One kind of probe, with the factors that each needs.
+struct MeasuredList {
+  std::span<const Probe> probes;
+  std::vector<StageFactors> factors;
+  std::vector<Outcome> outcomes;  // Of the graph's search.
+  double valid_share = 1;         // Of the probes that no other photo beats.
 };
 
-// Without probes from stored photos, the rule is exact.
-HitRule select_hit_rule(std::span<const std::vector<Probe>> lists,
-                        const ScanFactorFinder& find_factors, const CalibrationTarget& target,
-                        const CalibrationOptions& options, bool is_first_hit) {
-  constexpr double kFarShare = 0.02;
-  if (lists[0].empty() || options.stop_token.stop_requested()) return kExactRule;
-  const MissShares& miss_shares = is_first_hit ? kMatchMissShares : kHitMissShares;
-  std::vector<float> values(lists[0].size());
-  std::ranges::transform(lists[0], values.begin(), &Probe::score);
-  HitRule rule{.min_near_score = find_quantile(values, kFarShare)};
-  if (is_first_hit) rule.typical_distance = make_ball(find_quantile(values, 0.5), rule).distance;
-  for (const std::vector<Probe>& probes : lists) {
-    if (probes.empty()) continue;
-    std::vector<StageFactors> factors(probes.size());
-    run_in_parallel(options.thread_count, probes.size(), 16, [&](auto begin, auto end, auto) {
-      for (std::size_t rank = begin; rank < end; ++rank) {
-        const Probe& probe = probes[rank];
-        const Ball ball = make_ball(probe.score, rule);
-        find_factors(probe, ball, factors[rank]);
-        target.find_code_factors(probe.query, ball, probe.photo, factors[rank]);
-      }
-    });
-    values.resize(probes.size());
+// Returns the ranks of `factors`, by descending factor of `stage`.
+std::vector<std::uint32_t> sort_by_factor(std::span<const StageFactors> factors,
+                                          std::size_t stage) {
+  std::vector<std::uint32_t> ranks = graph::make_full_cluster(factors.size());
+  std::ranges::stable_sort(ranks, std::greater(),
+                           [&](std::uint32_t rank) { return factors[rank][stage]; });
+  return ranks;
+}
+
+// Returns the lowest factors, in the proportions of kStageWeights, that lose at most
+// `max_miss_count` of the probes that need `factors`.
+StageFactors select_factors(std::span<const StageFactors> factors, double max_miss_count) {
+  std::array<std::vector<std::uint32_t>, kStageCount> orders;
+  for (std::size_t stage = 0; stage < kStageCount; ++stage)
+    orders[stage] = sort_by_factor(factors, stage);
+  for (auto miss_count = static_cast<std::size_t>(max_miss_count);; --miss_count) {
+    StageFactors selected{};
     for (std::size_t stage = 0; stage < kStageCount; ++stage) {
-      const auto raise_factor = [&](float min_score, float& factor) {
-        for (std::size_t rank = 0; rank < probes.size(); ++rank)
-          values[rank] = probes[rank].score < min_score ? 0 : factors[rank][stage];
-        factor =
-            std::max(factor, find_quantile(values, 1 - miss_shares[stage] * options.miss_scale));
-      };
-      raise_factor(-1, rule.far_factors[stage]);
-      raise_factor(rule.min_near_score, rule.near_factors[stage]);
+      const auto rank = static_cast<std::size_t>(kStageWeights[stage] * miss_count);
+      if (rank < factors.size()) selected[stage] = factors[orders[stage][rank]][stage];
     }
+    const auto is_lost = [&](const StageFactors& required) {
+      return !std::ranges::equal(required, selected, std::less_equal());
+    };
+    if (miss_count == 0 || std::ranges::count_if(factors, is_lost) <= max_miss_count)
+      return selected;
   }
+}
+
+// Raises the factors of `rule` until each list loses at most `miss_share` of its valid probes.
+// Probes with an outcome from `min_ignored_outcome` on are never lost.
+HitRule fit_rule(HitRule rule, std::span<const MeasuredList> lists, double miss_share,
+                 Outcome min_ignored_outcome) {
+  for (const MeasuredList& list : lists) {
+    const auto raise_factors = [&](float min_score, StageFactors& factors) {
+      std::vector<StageFactors> required;
+      for (std::size_t rank = 0; rank < list.probes.size(); ++rank) {
+        if (list.probes[rank].score >= min_score && list.outcomes[rank] < min_ignored_outcome)
+          required.push_back(list.factors[rank]);
+      }
+      const StageFactors selected =
+          select_factors(required, miss_share * list.valid_share * list.probes.size());
+      std::ranges::transform(factors, selected, factors.begin(), std::ranges::max);
+    };
+    raise_factors(rule.min_near_score, rule.near_factors);
+    raise_factors(-1, rule.far_factors);
+  }
+  std::ranges::transform(rule.far_factors, rule.near_factors, rule.far_factors.begin(),
+                         std::ranges::max);
   return rule;
 }
 
-}  // namespace
-
-Probes make_probes(const CalibrationTarget& target, const CalibrationOptions& options) {
-  // The lists are those of stored photos, of each kind of direction, and of planted matches.
-  Probes probes;
-  probes.last_hits.resize(1 + kDirectionKindCount);
-  probes.first_hits.resize(2 + kDirectionKindCount);
-  const std::vector<StoredPhoto> sample = draw_sample(target, options);
-  if (sample.empty()) return probes;
-  const ProbeFactory factory(target, sample);
-  std::vector<Probes> parts(options.stored_count + kDirectionKindCount * options.far_count, probes);
-  run_in_parallel(options.thread_count, parts.size(), 1, [&](auto seed, auto, auto) {
-    if (options.stop_token.stop_requested()) return;
-    if (seed < options.stored_count) {
-      factory.add_stored_probes(seed, parts[seed]);
-    } else {
-      factory.add_far_probes(seed, parts[seed]);
-    }
-  });
-  for (const Probes& part : parts) {
-    for (const auto lists : {&Probes::first_hits, &Probes::last_hits}) {
-      for (std::size_t list = 0; list < (part.*lists).size(); ++list)
-        std::ranges::copy((part.*lists)[list], std::back_inserter((probes.*lists)[list]));
-    }
-  }
-  return probes;
+// Returns a rule with factors of 0, for the distances of the hits of stored photos.
+HitRule make_empty_rule(std::span<const Probe> stored_probes, bool has_moved_matches) {
+  constexpr double kFarShare = 0.02;
+  std::vector<float> scores(stored_probes.size());
+  std::ranges::transform(stored_probes, scores.begin(), &Probe::score);
+  HitRule rule{.min_near_score = find_quantile(scores, kFarShare)};
+  if (has_moved_matches)
+    rule.typical_distance = make_ball(find_quantile(scores, 0.5), rule).distance;
+  return rule;
 }
 
-ScanFactorFinder make_factor_finder(const CellIndex& index, const CalibrationTarget& target,
-                                    const Probes& probes) {
-  std::vector<std::uint32_t> nodes;
-  for (const auto lists : {&Probes::first_hits, &Probes::last_hits}) {
-    for (const std::vector<Probe>& list : probes.*lists) {
+class Calibrator {
+ public:
+  Calibrator(std::size_t node_count, const FinderFactory& make_finder,
+             const CalibrationTarget& target, const CalibrationOptions& options)
+      : size_share_(std::min(1.0, node_count / kLargeNodeCount)),
+        make_finder_(make_finder),
+        target_(target),
+        options_(options) {
+    options_.far_count = std::lround(options.far_count / std::max(1.0, 3 * size_share_));
+    options_.stored_count =
+        std::lround(options.stored_count * std::clamp(node_count / 16384.0, 0.25, 1.0));
+    const double small_share = std::clamp(node_count / kSmallNodeCount, 0.2, 1.0);
+    options_.match_miss_scale *= small_share;
+    options_.hit_miss_scale *= std::max(small_share, 0.5);
+  }
+
+  CalibratedRules run_calibration() const {
+    const std::vector<StoredPhoto> sample = draw_sample(target_, options_);
+    if (sample.empty()) return {};
+    HitProbes probes = make_hit_probes(target_, sample, options_);
+    if (probes.last_hits[0].empty()) return {};
+
+    std::vector<std::uint32_t> nodes(sample.size());
+    std::ranges::transform(sample, nodes.begin(), &StoredPhoto::node);
+    for (const std::vector<Probe>& list : probes.last_hits) {
       for (const Probe& probe : list) nodes.push_back(probe.photo.node);
     }
+    const ScanFactorFinder find_factors = make_finder_(nodes);
+
+    CalibratedRules rules;
+    HitRule rule = make_empty_rule(probes.last_hits[0], /*has_moved_matches=*/false);
+    rules.last_hit = fit_rule(rule, measure_lists(probes.last_hits, rule, find_factors),
+                              kHitMissShare * options_.hit_miss_scale, Outcome::kBeaten);
+
+    probes.first_hits.push_back(make_planted_probes(target_, sample, rules.last_hit, options_));
+    rule = make_empty_rule(probes.first_hits[0], /*has_moved_matches=*/true);
+    std::vector<MeasuredList> lists = measure_lists(probes.first_hits, rule, find_factors);
+    for (MeasuredList& list : lists) search_hardest_probes(rules.last_hit, list);
+    estimate_valid_share(rules.last_hit, lists.back());
+    const auto fit_match_rule = [&](double miss_share, Outcome min_ignored_outcome) {
+      return fit_rule(rule, lists, miss_share * options_.match_miss_scale, min_ignored_outcome);
+    };
+    rules.first_hit = fit_match_rule(kMatchMissShare, Outcome::kBeaten);
+    const HitRule joint_rule = fit_match_rule(kJointMissShare, Outcome::kFound);
+    const HitRule min_rule =
+        fit_match_rule(kMaxUnassistedMissShare * size_share_, Outcome::kBeaten);
+    // The later stages lose the same share of any kind of match, also of one that no graph finds.
+    rules.joint_first_hit = rules.first_hit;
+    for (const auto factors : {&HitRule::near_factors, &HitRule::far_factors}) {
+      for (const Stage stage : {kGroupStage, kCellStage}) {
+        float& factor = (rules.joint_first_hit.*factors)[stage];
+        factor =
+            std::min(factor, std::max((joint_rule.*factors)[stage], (min_rule.*factors)[stage]));
+      }
+    }
+    return options_.stop_token.stop_requested() ? CalibratedRules() : rules;
   }
-  const auto found = index.locate_nodes(nodes);
-  absl::flat_hash_map<std::uint32_t, SlotLocation> locations;
-  for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
-    if (found[rank]) locations[nodes[rank]] = *found[rank];
+
+ private:
+  void visit_ranks(std::size_t count, const std::function<void(std::size_t)>& visit) const {
+    run_in_parallel(options_.thread_count, count, 1, [&](auto rank, auto, auto) {
+      if (!options_.stop_token.stop_requested()) visit(rank);
+    });
   }
-  return [&, locations = std::move(locations)](const Probe& probe, const Ball& ball,
-                                               StageFactors& factors) {
-    // The node may have been removed meanwhile.
-    const auto location = locations.find(probe.photo.node);
-    if (location == locations.end()) return;
-    find_scan_factors(index, target.rotate_vector(probe.query), ball, location->second, factors);
+
+  std::vector<MeasuredList> measure_lists(const ProbeLists& probe_lists, const HitRule& rule,
+                                          const ScanFactorFinder& find_factors) const {
+    std::vector<MeasuredList> lists;
+    for (const std::vector<Probe>& probes : probe_lists) {
+      MeasuredList list{probes, std::vector<StageFactors>(probes.size()),
+                        std::vector<Outcome>(probes.size())};
+      visit_ranks(probes.size(), [&](std::size_t rank) {
+        const Probe& probe = probes[rank];
+        const Ball ball = make_ball(probe.score, rule);
+        find_factors(probe, ball, list.factors[rank]);
+        target_.find_code_factors(probe.query, ball, probe.photo, list.factors[rank]);
+      });
+      lists.push_back(std::move(list));
+    }
+    return lists;
+  }
+
+  Outcome search_probe(const Probe& probe, const HitRule& hit_rule) const {
+    // Scores tie within this difference.
+    constexpr float kScoreTolerance = 2e-4F;
+    index::HitCollector hits(index::kCalibratedLimit, true);
+    target_.search_graph(probe.query, probe.excluded_product_id, hit_rule, hits);
+    const float score = compute_dot_product(probe.query, probe.photo.vector);
+    const bool is_planted = !probe.excluded_product_id;
+    if (is_planted && hits.get_best_score() > score + kScoreTolerance) return Outcome::kBeaten;
+    const auto is_match = [&](const index::Hit& hit) {
+      return hit.score >= score - kScoreTolerance &&
+             (is_planted || hit.product_id == probe.photo.product_id);
+    };
+    return std::ranges::any_of(hits.get_hits(), is_match) ? Outcome::kFound : Outcome::kMissed;
+  }
+
+  void search_hardest_probes(const HitRule& hit_rule, MeasuredList& list) const {
+    std::vector<std::uint32_t> ranks;
+    for (std::size_t stage = 0; stage < kStageCount; ++stage) {
+      const std::vector<std::uint32_t> order = sort_by_factor(list.factors, stage);
+      const auto count =
+          static_cast<std::size_t>(kSearchedShare * kStageWeights[stage] * order.size());
+      for (const std::uint32_t rank : std::span(order).first(count)) {
+        if (list.factors[rank][stage] > 0 &&
+            std::exchange(list.outcomes[rank], Outcome::kMissed) == Outcome::kUnknown)
+          ranks.push_back(rank);
+      }
+    }
+    visit_ranks(ranks.size(), [&](std::size_t index) {
+      list.outcomes[ranks[index]] = search_probe(list.probes[ranks[index]], hit_rule);
+    });
+  }
+
+  void estimate_valid_share(const HitRule& hit_rule, MeasuredList& list) const {
+    constexpr std::size_t kInterval = 64;
+    std::vector<Outcome> outcomes(list.probes.size() / kInterval);
+    visit_ranks(outcomes.size(), [&](std::size_t rank) {
+      outcomes[rank] = search_probe(list.probes[rank * kInterval], hit_rule);
+    });
+    list.valid_share = 1 - std::ranges::count(outcomes, Outcome::kBeaten) / (outcomes.size() + 1.0);
+  }
+
+  double size_share_;
+  const FinderFactory& make_finder_;
+  const CalibrationTarget& target_;
+  CalibrationOptions options_;
+};
+
+}  // namespace
+
+CalibratedRules calibrate_rules(std::size_t node_count, const FinderFactory& make_finder,
+                                const CalibrationTarget& target,
+                                const CalibrationOptions& options) {
+  return Calibrator(node_count, make_finder, target, options).run_calibration();
+}
+
+CalibratedRules calibrate_rules(const CellIndex& index, const CalibrationTarget& target,
+                                const CalibrationOptions& options) {
+  const auto make_finder = [&](std::span<const std::uint32_t> nodes) -> ScanFactorFinder {
+    const auto found = index.locate_nodes(nodes);
+    absl::flat_hash_map<std::uint32_t, SlotLocation> locations;
+    for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
+      if (found[rank]) locations[nodes[rank]] = *found[rank];
+    }
+    return [&, locations = std::move(locations)](const Probe& probe, const Ball& ball,
+                                                 StageFactors& factors) {
+      // The node may have been removed meanwhile.
+      const auto location = locations.find(probe.photo.node);
+      if (location == locations.end()) return;
+      find_scan_factors(index, target.rotate_vector(probe.query), ball, location->second, factors);
+    };
   };
-}
-
-StopRule select_rule(const Probes& probes, const ScanFactorFinder& find_factors,
-                     const CalibrationTarget& target, const CalibrationOptions& options) {
-  return {select_hit_rule(probes.first_hits, find_factors, target, options, true),
-          select_hit_rule(probes.last_hits, find_factors, target, options, false)};
-}
-
-StopRule calibrate_rule(const CellIndex& index, const CalibrationTarget& target,
-                        const CalibrationOptions& options) {
-  const Probes probes = make_probes(target, options);
-  return select_rule(probes, make_factor_finder(index, target, probes), target, options);
+  return calibrate_rules(index.get_node_count(), make_finder, target, options);
 }
 
 }  // namespace kestrel::cells

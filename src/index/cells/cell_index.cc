@@ -43,6 +43,11 @@ void store_shared(T& target, std::type_identity_t<T> value) {
 
 }  // namespace
 
+void CentroidShape::add_squared_radius(float squared_radius, std::size_t node_count) {
+  store_shared(mean_squared_radius,
+               mean_squared_radius + (squared_radius - mean_squared_radius) / node_count);
+}
+
 void CentroidTable::add_centroid(const Vector& mean) {
   const std::size_t index = codes.size();
   codes.push_back(encode_direction(mean));
@@ -75,6 +80,8 @@ struct CellIndex::EncodedNode {
   float max_radius = 0;
   float min_cosine = 1;
   float max_group_radius = 0;
+  float mean_squared_radius = 0;
+  float mean_squared_group_radius = 0;
 };
 
 CellIndex::EncodedNode CellIndex::encode_node(std::uint32_t node, const NodeShape& shape,
@@ -95,8 +102,10 @@ CellIndex::EncodedNode CellIndex::encode_node(std::uint32_t node, const NodeShap
     encoded.max_radius = std::max(encoded.max_radius, radius);
     encoded.min_cosine =
         std::min(encoded.min_cosine, offset.dot(sign_vector) / std::max(radius, 1e-9F));
-    encoded.max_group_radius =
-        std::max(encoded.max_group_radius, (point - view_column(group_centroid)).norm());
+    const float group_radius = (point - view_column(group_centroid)).norm();
+    encoded.max_group_radius = std::max(encoded.max_group_radius, group_radius);
+    encoded.mean_squared_radius += radius * radius / shape.photos.size();
+    encoded.mean_squared_group_radius += group_radius * group_radius / shape.photos.size();
   }
   return encoded;
 }
@@ -174,6 +183,7 @@ Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
   const Vector group_centroid = group_centroids.get_centroid(group);
   std::vector<NodeShape> shapes;
   std::vector<EncodedNode> nodes;
+  std::size_t group_node_count = 0;
   for (std::uint32_t rank = 0; rank < layout.cells.size(); ++rank) {
     const graph::Cluster& members = layout.cells[rank].nodes;
     if (members.empty()) continue;
@@ -184,6 +194,13 @@ Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
     nodes.clear();
     for (std::size_t member = 0; member < members.size(); ++member)
       nodes.push_back(encode_node(members[member], shapes[member], cell_centroid, group_centroid));
+    std::size_t cell_node_count = 0;
+    for (const EncodedNode& node : nodes) {
+      if (node.max_radius < node.min_radius) continue;  // It has no photos.
+      cell_centroids.shapes[cell].add_squared_radius(node.mean_squared_radius, ++cell_node_count);
+      group_centroids.shapes[group].add_squared_radius(node.mean_squared_group_radius,
+                                                       ++group_node_count);
+    }
     if (shell_count > 0) {
       std::ranges::stable_sort(nodes, std::greater(), &EncodedNode::max_radius);
       const std::size_t shell_size = (nodes.size() / kTileSize / shell_count + 1) * kTileSize;
@@ -347,21 +364,25 @@ std::optional<SlotLocation> CellIndex::find_slot(SlotLocation location, std::uin
 std::uint32_t CellIndex::append_node(std::uint32_t node, const NodeShape& shape) {
   KESTREL_CHECK(!has_node_ranges, "the index is immutable");
   SlotLocation location = find_near_cells(shape.vector, 1)[0];
+  std::size_t cell_node_count = 0;
+  visit_extents(location.cell, [&](std::uint32_t extent) {
+    cell_node_count += extents[extent].node_count;
+    location.extent = extent;
+    return true;
+  });
   if (const auto free_slot = find_slot(location, kNoNode)) {
     location = *free_slot;
   } else {
-    std::size_t slot_count = 0;
-    visit_extents(location.cell, [&](std::uint32_t extent) {
-      slot_count += extents[extent].capacity;
-      location.extent = extent;
-      return true;
-    });
-    location.extent = add_extent(slot_count / kGrowthDivisor, extents[location.extent]);
+    location.extent = add_extent(cell_node_count / kGrowthDivisor, extents[location.extent]);
     location.slot = extents[location.extent].first_tile * kTileSize;
   }
-  store_node(encode_node(node, shape, cell_centroids.get_centroid(location.cell),
-                         group_centroids.get_centroid(location.group)),
-             location);
+  const EncodedNode encoded = encode_node(node, shape, cell_centroids.get_centroid(location.cell),
+                                          group_centroids.get_centroid(location.group));
+  cell_centroids.shapes[location.cell].add_squared_radius(encoded.mean_squared_radius,
+                                                          cell_node_count + 1);
+  group_centroids.shapes[location.group].add_squared_radius(
+      encoded.mean_squared_group_radius, (cell_node_count + 1) * groups[location.group].cell_count);
+  store_node(encoded, location);
   ++node_count_;
   ++appended_count_;
   return location.slot;
@@ -393,13 +414,6 @@ void CellIndex::remove_nodes(const std::function<bool(std::uint32_t node)>& is_r
     store_shared(node, kNoNode);
     --node_count_;
   }
-}
-
-std::uint64_t CellIndex::get_signs(std::size_t slot) const {
-  std::uint64_t signs = 0;
-  for (std::size_t row = 0; row < kDimension / 8; ++row)
-    signs |= std::uint64_t{tiles[slot / kTileSize].bytes[row][slot % kTileSize]} << 8 * row;
-  return signs;
 }
 
 std::vector<std::optional<SlotLocation>> CellIndex::locate_nodes(

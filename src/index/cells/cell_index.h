@@ -53,9 +53,14 @@ struct CellOptions {
 };
 
 struct CentroidShape {
+  // Updates the mean for a node, with which there are `node_count`.
+  void add_squared_radius(float squared_radius, std::size_t node_count);
+
   float scale;  // The centroid is this multiple of its code.
   float norm;
-  float max_radius;  // Of the photos around it.
+  // Of the photos around it. The mean is an estimate once nodes are appended or removed.
+  float max_radius;
+  float mean_squared_radius;
 };
 
 class CentroidTable {
@@ -149,7 +154,13 @@ class CellIndex {
     return std::size_t{extents[cell].first_tile} * kTileSize + rank;
   }
   // See NodeShape::signs.
-  std::uint64_t get_signs(std::size_t slot) const;
+  std::uint64_t get_signs(std::size_t slot) const {
+    std::uint64_t signs = 0;
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kDimension / 8; ++row)
+      signs |= std::uint64_t{tiles[slot / kTileSize].bytes[row][slot % kTileSize]} << 8 * row;
+    return signs;
+  }
   // Returns the location of each of `nodes`, if it has one. It reads every slot.
   std::vector<std::optional<SlotLocation>> locate_nodes(std::span<const std::uint32_t> nodes) const;
   // Borrows `query`.

@@ -11,11 +11,6 @@ using Cells = std::vector<graph::Cluster>;
 
 using NodeVectors = std::span<const simd::Int8Vector>;
 
-struct CellGroup {
-  Cells cells;
-  bool holds_outliers = false;
-};
-
 Vector compute_mean(NodeVectors vectors, std::span<const std::uint32_t> nodes) {
   Column sum = Column::Zero();
   for (const std::uint32_t node : nodes) sum += view_column(normalize_code(vectors[node]));
@@ -109,79 +104,88 @@ Cells refine_cells(NodeVectors vectors, const Cells& cells, const LayoutOptions&
 }
 
 void add_groups(NodeVectors vectors, Cells cells, const LayoutOptions& options, bool holds_outliers,
-                std::vector<CellGroup>& groups) {
-  for (const graph::Cluster& members :
-       split_directions(compute_directions(vectors, cells, options.thread_count),
-                        options.cells_per_group, options.thread_count)) {
-    CellGroup& group = groups.emplace_back(CellGroup{.holds_outliers = holds_outliers});
-    for (const std::uint32_t cell : members) group.cells.push_back(std::move(cells[cell]));
-  }
+                std::vector<GroupLayout>& groups) {
+  const Cells cells_by_group =
+      split_directions(compute_directions(vectors, cells, options.thread_count),
+                       options.cells_per_group, options.thread_count);
+  const std::size_t first_group = groups.size();
+  groups.resize(first_group + cells_by_group.size(), {.holds_outliers = holds_outliers});
+  run_in_parallel(options.thread_count, cells_by_group.size(), 1, [&](auto rank, auto, auto) {
+    for (const std::uint32_t cell : cells_by_group[rank])
+      groups[first_group + rank].cells.push_back(
+          {compute_mean(vectors, cells[cell]), std::move(cells[cell])});
+  });
 }
 
-// Removes and returns the nodes that are much farther from their cell's or their group's mean than
-// is usual in that group.
-graph::Cluster extract_outliers(NodeVectors vectors, std::vector<CellGroup>& groups,
+// Removes and returns the nodes whose squared distance from their cell's or their group's mean most
+// exceeds the usual one there. Their gaps would be larger by that excess.
+graph::Cluster extract_outliers(NodeVectors vectors, std::vector<GroupLayout>& groups,
                                 std::size_t thread_count) {
-  constexpr float kMinRatio = 1.5F;
+  // Every search tests the codes of most outliers, so they must be few.
   constexpr double kMaxShare = 0.005;
-  std::vector<float> ratios(vectors.size());
+  constexpr double kCheapCount = 2048;
+  constexpr double kMaxCheapShare = 0.02;
+  constexpr float kMinRelativeExcess = 0.5F;
+  std::vector<float> excesses(vectors.size());
   run_in_parallel(thread_count, groups.size(), 1, [&](auto group, auto, auto) {
-    graph::Cluster nodes;
-    for (const graph::Cluster& cell : groups[group].cells)
-      std::ranges::copy(cell, std::back_inserter(nodes));
-    const Vector group_mean = compute_mean(vectors, nodes);
-    Eigen::ArrayX2f squared_distances(nodes.size(), 2);
-    Eigen::Index rank = 0;
-    for (const graph::Cluster& cell : groups[group].cells) {
-      const Vector cell_mean = compute_mean(vectors, cell);
-      for (const std::uint32_t node : cell) {
-        const Column vector = view_column(normalize_code(vectors[node]));
-        squared_distances.row(rank++) << (vector - view_column(cell_mean)).squaredNorm(),
-            (vector - view_column(group_mean)).squaredNorm();
+    const auto raise_excesses = [&](const graph::Cluster& nodes) {
+      const Vector mean = compute_mean(vectors, nodes);
+      const float usual_distance = 1 - view_column(mean).squaredNorm();
+      for (const std::uint32_t node : nodes) {
+        const float excess =
+            (view_column(normalize_code(vectors[node])) - view_column(mean)).squaredNorm() -
+            usual_distance;
+        if (excess > kMinRelativeExcess * usual_distance)
+          excesses[node] = std::max(excesses[node], excess);
       }
+    };
+    graph::Cluster nodes;
+    for (const CellLayout& cell : groups[group].cells) {
+      raise_excesses(cell.nodes);
+      std::ranges::copy(cell.nodes, std::back_inserter(nodes));
     }
-    const Eigen::Array2f means = squared_distances.colwise().mean().max(1e-4F);
-    for (rank = 0; rank < squared_distances.rows(); ++rank)
-      ratios[nodes[rank]] = std::sqrt((squared_distances.row(rank) / means.transpose()).maxCoeff());
+    raise_excesses(nodes);
   });
-  std::vector<float> reordered_ratios = ratios;
-  const float max_ratio = std::max(kMinRatio, find_quantile(reordered_ratios, 1 - kMaxShare));
-  graph::Cluster outliers;
-  for (CellGroup& group : groups) {
-    for (graph::Cluster& cell : group.cells) {
-      const auto is_outlier = [&](std::uint32_t node) { return ratios[node] > max_ratio; };
-      std::ranges::copy_if(cell, std::back_inserter(outliers), is_outlier);
-      std::erase_if(cell, is_outlier);
-    }
-    std::erase_if(group.cells, [](const graph::Cluster& cell) { return cell.empty(); });
+  std::size_t node_count = 0;
+  for (const GroupLayout& group : groups) {
+    for (const CellLayout& cell : group.cells) node_count += cell.nodes.size();
   }
-  std::erase_if(groups, [](const CellGroup& group) { return group.cells.empty(); });
+  if (node_count == 0) return {};
+  const double share = std::clamp(kCheapCount / node_count, kMaxShare, kMaxCheapShare);
+  std::vector<float> reordered_excesses = excesses;
+  const float max_excess =
+      find_quantile(reordered_excesses, 1 - share * node_count / vectors.size());
+  graph::Cluster outliers;
+  const auto is_outlier = [&](std::uint32_t node) { return excesses[node] > max_excess; };
+  for (GroupLayout& group : groups) {
+    for (CellLayout& cell : group.cells) {
+      std::ranges::copy_if(cell.nodes, std::back_inserter(outliers), is_outlier);
+      std::erase_if(cell.nodes, is_outlier);
+    }
+    std::erase_if(group.cells, [](const CellLayout& cell) { return cell.nodes.empty(); });
+  }
+  std::erase_if(groups, [](const GroupLayout& group) { return group.cells.empty(); });
   return outliers;
 }
 
 }  // namespace
 
+void separate_outliers(NodeVectors vectors, std::vector<GroupLayout>& groups,
+                       const LayoutOptions& options) {
+  const graph::Cluster outliers = extract_outliers(vectors, groups, options.thread_count);
+  add_groups(vectors, split_into_cells(vectors, outliers, options), options, true, groups);
+}
+
 std::vector<GroupLayout> arrange_cells(NodeVectors vectors, std::span<const std::uint32_t> nodes,
                                        const LayoutOptions& options) {
-  if (nodes.empty()) return {};
   Cells cells = split_into_cells(vectors, nodes, options);
   for (std::size_t round = 0; round < options.refinement_count; ++round)
     cells = refine_cells(vectors, cells, options);
-  std::vector<CellGroup> groups;
+  std::vector<GroupLayout> groups;
   add_groups(vectors, std::move(cells), options, false, groups);
-  if (options.stop_token.stop_requested()) return {};
-  if (options.separates_outliers) {
-    const graph::Cluster outliers = extract_outliers(vectors, groups, options.thread_count);
-    add_groups(vectors, split_into_cells(vectors, outliers, options), options, true, groups);
-  }
-  if (options.stop_token.stop_requested()) return {};
-  std::vector<GroupLayout> layout(groups.size());
-  run_in_parallel(options.thread_count, groups.size(), 1, [&](auto group, auto, auto) {
-    layout[group].holds_outliers = groups[group].holds_outliers;
-    for (graph::Cluster& cell : groups[group].cells)
-      layout[group].cells.push_back({compute_mean(vectors, cell), std::move(cell)});
-  });
-  return layout;
+  if (options.separates_outliers) separate_outliers(vectors, groups, options);
+  if (options.stop_token.stop_requested()) groups.clear();
+  return groups;
 }
 
 }  // namespace kestrel::cells

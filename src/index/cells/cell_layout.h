@@ -34,4 +34,9 @@ std::vector<GroupLayout> arrange_cells(std::span<const simd::Int8Vector> vectors
                                        std::span<const std::uint32_t> nodes,
                                        const LayoutOptions& options);
 
+// Moves the nodes that lie far from their cell or group into new groups at the end. It drops the
+// cells and groups that become empty, and keeps the other centroids. arrange_cells calls it.
+void separate_outliers(std::span<const simd::Int8Vector> vectors, std::vector<GroupLayout>& groups,
+                       const LayoutOptions& options);
+
 }  // namespace kestrel::cells

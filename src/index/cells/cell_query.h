@@ -36,7 +36,7 @@ struct CellQuery {
   index::WorkBudget* budget = nullptr;
 };
 
-inline constexpr std::uint64_t kBytesPerWorkUnit = 4;
+inline constexpr std::uint64_t kBytesPerWorkUnit = 6;
 
 struct ScanStatistics {
   std::uint64_t center_count = 0;

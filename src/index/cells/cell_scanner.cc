@@ -29,8 +29,11 @@ Status CellScanner::charge_work() {
 void CellScanner::prepare_extent(QueuedExtent queued, SignTest& test) {
   const Extent& extent = data_.extents[queued.extent];
   const Balls& balls = scorer_.get_balls();
+  const float radius =
+      CellIndex::load_shared(data_.cell_centroids.shapes[queued.cell.index].mean_squared_radius);
   const auto is_excluded = [&](const Ball& ball) {
-    return queued.cell.squared_distance > get_center_limit(queued.base_distance, ball, kCellStage);
+    return queued.cell.squared_distance >
+           get_center_limit(queued.base_distance, ball, kCellStage, radius);
   };
   const Ball* first_ball = std::ranges::find_if_not(balls, is_excluded);
   test.tile_mask = 0;
@@ -137,7 +140,7 @@ Status CellScanner::score_matches() {
 }
 
 Status CellScanner::scan_batch() {
-  constexpr std::size_t kMaxBatchSize = 256;
+  constexpr std::size_t kMaxBatchSize = 128;
   constexpr std::size_t kPrefetchDistance = 8;
   std::array<SignTest, kPrefetchDistance> tests;
   std::size_t prepared_count = 0;
@@ -152,6 +155,8 @@ Status CellScanner::scan_batch() {
     }
     scan_tiles(queue_[index].cell.index, data_.extents[queue_[index].extent].first_tile,
                tests[index % tests.size()]);
+    // One cell may have any number of extents.
+    if (index % kMaxBatchSize == kMaxBatchSize - 1) RETURN_IF_ERROR(score_matches());
   }
   queue_.clear();
   listed_count_ = scanned_count_ = 0;

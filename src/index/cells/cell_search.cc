@@ -58,12 +58,15 @@ index::WorkUnits CellSearch::estimate_work() {
 
 Status CellSearch::scan_near_cells() {
   const float base_distance = ranking_.base_distances[kCellStage];
-  const CenterTest test(data_.cell_centroids, base_distance, balls_, kCellStage);
+  CenterTest test(data_.cell_centroids, base_distance, balls_, kCellStage);
   std::erase_if(ranking_.near_cells, [&](RankedCenter cell) { return !test.admits_center(cell); });
   std::ranges::sort(ranking_.near_cells, is_nearer);
   for (const RankedCenter cell : ranking_.near_cells) {
+    if (!test.admits_center(cell)) continue;
     scanner_.queue_cell(cell, base_distance);
-    if (scanner_.is_batch_full()) RETURN_IF_ERROR(scanner_.scan_batch());
+    if (!scanner_.is_batch_full()) continue;
+    RETURN_IF_ERROR(scanner_.scan_batch());
+    test = CenterTest(data_.cell_centroids, base_distance, balls_, kCellStage);
   }
   return scanner_.scan_batch();
 }

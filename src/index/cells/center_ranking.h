@@ -1,5 +1,5 @@
 // The group and cell stages of one search. Each admits a centroid if its radius reaches a ball, and
-// if its distance is within get_center_limit. Not thread-safe.
+// if its gap is small enough. Not thread-safe.
 #pragma once
 
 #include "index/cells/cell_index.h"
@@ -13,17 +13,29 @@ struct RankedCenter {
   std::uint32_t index;
 };
 
-// Returns the highest squared distance of a centroid that `stage` admits for `ball`.
+// Returns the squared distance from which the gap of a centroid is measured. A stage admits the
+// centroid if the gap is at most its factor times ball.gap_unit.
 //
 // A node lies in the cell of its nearest centroid. So if it is in the ball, its cell's squared
 // distance exceeds any other's by at most 2 * ball.distance times the distance of the two
 // centroids. The factor stands for the latter, times a cosine. With a factor of 1, only radii
 // exclude a cell.
-inline float get_center_limit(float base_distance, const Ball& ball, Stage stage) {
-  const float factor = ball.factors[stage];
-  // The ball is the larger one if a filter has excluded the nearest cells.
-  const float base = std::max(base_distance, ball.distance * ball.distance);
-  return factor < 1 ? base + factor * ball.gap_unit : HUGE_VALF;
+//
+// The ball raises the base if a filter has excluded the nearest cells. The centroid's own radius
+// raises it if those are much tighter than this one.
+inline float get_gap_origin(float base_distance, float mean_squared_radius, const Ball& ball) {
+  const float squared_distance = ball.distance * ball.distance;
+  return std::max({base_distance, squared_distance, mean_squared_radius + squared_distance / 2});
+}
+
+inline float get_max_gap(const Ball& ball, Stage stage) {
+  return ball.factors[stage] < 1 ? ball.factors[stage] * ball.gap_unit : HUGE_VALF;
+}
+
+// Returns the highest squared distance at which `stage` admits a centroid with that radius.
+inline float get_center_limit(float base_distance, const Ball& ball, Stage stage,
+                              float mean_squared_radius = 0) {
+  return get_gap_origin(base_distance, mean_squared_radius, ball) + get_max_gap(ball, stage);
 }
 
 // Unlike simd::quantize_query, it keeps the basis.
@@ -41,19 +53,24 @@ class CenterTest {
   CenterTest(const CentroidTable& table, float base_distance, const Balls& balls, Stage stage)
       : shapes_(table.shapes.data()) {
     for (const Ball& ball : balls) {
-      limit_ = std::max(limit_, get_center_limit(base_distance, ball, stage));
+      const float max_gap = get_max_gap(ball, stage);
+      limit_ = std::max(limit_, get_gap_origin(base_distance, 0, ball) + max_gap);
+      max_excess_ = std::max(max_excess_, ball.distance * ball.distance / 2 + max_gap);
       ball_distance_ = std::max(ball_distance_, ball.distance);
     }
   }
 
   bool admits_center(RankedCenter center) const {
     const float reach = ball_distance_ + CellIndex::load_shared(shapes_[center.index].max_radius);
-    return center.squared_distance <= std::min(limit_, reach * reach);
+    const float limit = std::max(
+        limit_, CellIndex::load_shared(shapes_[center.index].mean_squared_radius) + max_excess_);
+    return center.squared_distance <= std::min(limit, reach * reach);
   }
 
  private:
   const CentroidShape* shapes_;
   float limit_ = 0;
+  float max_excess_ = 0;  // Over the mean squared radius.
   float ball_distance_ = 0;
 };
 

@@ -12,7 +12,7 @@ Ball make_ball(float score, const HitRule& rule) {
   ball.distance = std::sqrt(2 - 2 * ball.score);
   ball.gap_unit = 2 * ball.distance;
   if (rule.typical_distance > 0)
-    ball.gap_unit *= std::clamp(ball.distance / rule.typical_distance, 0.6F, 1.5F);
+    ball.gap_unit *= std::clamp(ball.distance / rule.typical_distance, 0.3F, 1.5F);
   std::ranges::copy(score >= rule.min_near_score ? rule.near_factors : rule.far_factors,
                     ball.factors);
   return ball;

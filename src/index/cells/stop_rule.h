@@ -47,7 +47,7 @@ struct Ball {
   float score;
   float sine;  // Of the angle whose cosine is `score`.
   float distance;
-  float gap_unit;  // See get_center_limit.
+  float gap_unit;  // See get_gap_origin.
   float factors[kStageCount];
 };
 
