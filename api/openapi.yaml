@@ -75,6 +75,14 @@ paths:
       operationId: delete_products
       summary: Delete every image of these products
       requestBody: {$ref: "#/components/requestBodies/ProductIds"}
+  /v1/products/attributes:
+    post:
+      <<: *write
+      operationId: change_product_attributes
+      summary: Set and unset attributes of the images that products have now
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProductAttributeChanges"}}}
   /v1/products/{id}/images:
     parameters: [{$ref: "#/components/parameters/Id"}]
     put:
@@ -128,6 +136,26 @@ paths:
         "200":
           description: The rules. `mode` is absent until one is set.
           content: {application/json: {schema: {$ref: "#/components/schemas/Visibility"}}}
+  /v1/merchants/attributes:
+    post:
+      <<: *write
+      operationId: change_merchant_attributes
+      summary: Set and unset attributes of merchants
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MerchantAttributeChanges"}}}
+  /v1/merchants/{id}/attributes:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: get_merchant_attributes
+      summary: Get a merchant's attributes
+      tags: [read]
+      parameters: [{$ref: "#/components/parameters/MinLogPosition"}]
+      responses:
+        <<: *errors
+        "200":
+          description: The values that are set. An unknown merchant has none.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MerchantAttributes"}}}
   /v1/merchants/{id}/images:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
@@ -186,6 +214,25 @@ paths:
       requestBody: &empty_body
         content: {application/json: {schema: {type: object, additionalProperties: false}}}
       responses: {<<: *errors, "202": {$ref: "#/components/responses/Success"}}
+  /v1/admin/attributes:
+    get:
+      operationId: list_attributes
+      summary: List the declared attributes
+      tags: [admin]
+      responses:
+        <<: *errors
+        "200":
+          description: The attributes, in order of declaration.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Declarations"}}}
+    post:
+      operationId: declare_attribute
+      summary: Declare an attribute of products or merchants
+      tags: [admin]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Declaration"}}}
+      responses: {<<: *errors, "201": {$ref: "#/components/responses/Saved"}}
   /v1/admin/keys:
     get:
       operationId: list_keys
@@ -346,7 +393,98 @@ components:
     Version:
       $ref: "#/components/schemas/Uint64"
       description: Chosen by the client. An item applies only if it is above the stored version.
+    AttributeName: {type: string, pattern: "^[a-z][a-z0-9_]{0,31}$"}
+    AttributeInteger: {type: integer, minimum: -2147483648, maximum: 2147483647}
+    Tags:
+      type: array
+      maxItems: 1000
+      items: {type: string, minLength: 1, maxLength: 32, description: At most 32 bytes of UTF-8.}
+    AttributeValues:
+      description: By declared name. An empty set of tags is unset.
+      type: object
+      additionalProperties:
+        oneOf:
+          - {$ref: "#/components/schemas/AttributeInteger"}
+          - {type: boolean}
+          - {$ref: "#/components/schemas/Tags"}
 
+    Declaration:
+      type: object
+      examples: [{name: ship_from, type: tags, target: merchant}]
+      additionalProperties: false
+      required: [name, type]
+      properties:
+        name: {$ref: "#/components/schemas/AttributeName"}
+        type: {type: string, enum: [integer, boolean, tags]}
+        target: {type: string, enum: [product, merchant], default: product}
+    Declarations:
+      type: object
+      additionalProperties: false
+      required: [attributes]
+      properties:
+        attributes: {type: array, items: {$ref: "#/components/schemas/Declaration"}}
+    ProductAttributeChanges:
+      type: object
+      examples: [{changes: [{product_id: "10", set: {price_cents: 990}}]}]
+      additionalProperties: false
+      required: [changes]
+      properties:
+        changes:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [product_id]
+            properties:
+              product_id: {$ref: "#/components/schemas/Id"}
+              set: &set {$ref: "#/components/schemas/AttributeValues"}
+              unset: &unset {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/AttributeName"}}
+              version: {$ref: "#/components/schemas/Version"}
+    MerchantAttributeChanges:
+      type: object
+      examples: [{changes: [{merchant_id: "1", set: {ship_from: [TR]}}]}]
+      additionalProperties: false
+      required: [changes]
+      properties:
+        changes:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [merchant_id]
+            properties:
+              merchant_id: {$ref: "#/components/schemas/Id"}
+              set: *set
+              unset: *unset
+              version: {$ref: "#/components/schemas/Version"}
+    MerchantAttributes:
+      type: object
+      additionalProperties: false
+      required: [merchant_id, attributes]
+      properties:
+        merchant_id: {$ref: "#/components/schemas/Decimal"}
+        attributes: {$ref: "#/components/schemas/AttributeValues"}
+    Filter:
+      description: Conditions that must all hold, by `NAME` or `merchant.NAME`.
+      type: object
+      additionalProperties:
+        description: Integers take `eq` to `in`, booleans `eq`, and tags `any`, `all` and `none`.
+        type: object
+        additionalProperties: false
+        properties:
+          eq: {oneOf: [{$ref: "#/components/schemas/AttributeInteger"}, {type: boolean}]}
+          gt: {$ref: "#/components/schemas/AttributeInteger"}
+          gte: {$ref: "#/components/schemas/AttributeInteger"}
+          lt: {$ref: "#/components/schemas/AttributeInteger"}
+          lte: {$ref: "#/components/schemas/AttributeInteger"}
+          in: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/AttributeInteger"}}
+          any: {$ref: "#/components/schemas/Tags"}
+          all: {$ref: "#/components/schemas/Tags"}
+          none: {$ref: "#/components/schemas/Tags"}
     Buyer:
       type: object
       additionalProperties: false
@@ -373,6 +511,8 @@ components:
           description: Required if `tiers` is `auto`.
         merchant_ids: {$ref: "#/components/schemas/FilterIds"}
         category_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/CategoryId"}}
+        exclude_merchant_ids: {$ref: "#/components/schemas/FilterIds"}
+        filter: {$ref: "#/components/schemas/Filter"}
         max_per_merchant: {type: integer, minimum: 1, maximum: 100}
         exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
         exclude_source_product:
@@ -404,6 +544,9 @@ components:
         tier: {$ref: "#/components/schemas/Tier"}
         uploaded_at: {$ref: "#/components/schemas/Time"}
         score: {$ref: "#/components/schemas/Score"}
+        attributes: &image_attributes
+          $ref: "#/components/schemas/AttributeValues"
+          description: Present once an attribute of products is declared. Absent in lists of images.
     Coverage:
       type: object
       additionalProperties: false
@@ -457,6 +600,7 @@ components:
         merchant_id: {$ref: "#/components/schemas/Id"}
         category_id: {$ref: "#/components/schemas/CategoryId", default: 0}
         vector: {$ref: "#/components/schemas/Vector"}
+        attributes: {$ref: "#/components/schemas/AttributeValues"}
     ProductImages:
       type: object
       examples: [{merchant_id: "1", images: [{image_id: "42", vector: *vector}]}]
@@ -465,6 +609,7 @@ components:
       properties:
         merchant_id: {$ref: "#/components/schemas/Id"}
         images: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ProductImage"}}
+        attributes: {$ref: "#/components/schemas/AttributeValues"}
         version: {$ref: "#/components/schemas/Version"}
     ProductImage:
       type: object
@@ -565,6 +710,7 @@ components:
         uploaded_at: {$ref: "#/components/schemas/Time"}
         listed: {type: boolean}
         log_position: {$ref: "#/components/schemas/Decimal"}
+        attributes: *image_attributes
         vector: {$ref: "#/components/schemas/Vector"}
     ImagePage:
       type: object

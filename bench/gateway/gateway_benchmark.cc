@@ -38,11 +38,12 @@ void measure_search_request(benchmark::State& state) {
                     fmt::join(synthetic::embed_query(id, id), ","), id));
   }
   http::JsonReader reader;
+  AttributeReader attributes;
   while (state.KeepRunningBatch(kInputCount)) {
     for (const std::string& text : bodies) {
       SearchRequest request;
-      const Status status =
-          reader.read_document(text, [&](auto& body) { read_search_request(body, request); });
+      const Status status = reader.read_document(
+          text, [&](auto& body) { read_search_request(body, attributes, request); });
       KESTREL_CHECK(status.ok(), "{}", get_message(status));
     }
   }
@@ -61,8 +62,10 @@ void measure_search_response(benchmark::State& state) {
           {id, id / 4, id % 40'000, id, static_cast<TimeMs>(random >> 23), id / 3e8F});
     }
   }
+  const attributes::Schema schema;
   while (state.KeepRunningBatch(kInputCount)) {
-    for (const auto& result : results) benchmark::DoNotOptimize(write_search_response(result, {}));
+    for (const auto& result : results)
+      benchmark::DoNotOptimize(write_search_response(result, schema, {}));
   }
 }
 BENCHMARK(measure_search_response)->Arg(10)->Arg(100);
@@ -71,10 +74,11 @@ BENCHMARK(measure_search_response)->Arg(10)->Arg(100);
 void measure_upload_request(benchmark::State& state) {
   const std::string text = make_upload_body();
   http::JsonReader reader;
+  AttributeReader attributes;
   while (state.KeepRunningBatch(kInputCount)) {
     pb::ImageUpload upload;
-    const Status status =
-        reader.read_document(text, [&](auto& body) { read_image_upload(body, upload); });
+    const Status status = reader.read_document(
+        text, [&](auto& body) { read_image_upload(body, attributes, upload); });
     KESTREL_CHECK(status.ok(), "{}", get_message(status));
   }
 }

@@ -74,14 +74,37 @@ std::string make_routing_seed() {
   return tree.SerializeAsString();
 }
 
+attributes::SharedSchema make_request_schema() {
+  pb::AttributeSchema message;
+  for (const auto type :
+       {pb::ATTRIBUTE_TYPE_INTEGER, pb::ATTRIBUTE_TYPE_BOOLEAN, pb::ATTRIBUTE_TYPE_TAGS}) {
+    pb::Attribute& attribute = *message.add_attributes();
+    attribute.set_name(std::string(attributes::get_type_name(type)));
+    attribute.set_type(type);
+  }
+  message.mutable_attributes(2)->add_tags("red");
+  return std::make_shared<attributes::Schema>(std::move(message));
+}
+
 bool decode_json_request(std::string_view input) {
   static http::JsonReader reader;
   const auto is_accepted = [text = std::string(input)](auto read_body, auto&&... arguments) {
     return reader.read_document(text, [&](const auto& body) { read_body(body, arguments...); })
         .ok();
   };
+  static const attributes::SharedSchema kSchema = make_request_schema();
+  gateway::AttributeReader attribute_reader(kSchema);
+  pb::Write write;
+  if (is_accepted(gateway::read_attribute_changes, pb::ATTRIBUTE_TARGET_PRODUCT, attribute_reader,
+                  *write.mutable_change_product_attributes())) {
+    *write.mutable_new_tags() = attribute_reader.get_new_tags();
+    const Status status =
+        attributes::check_values(*attributes::extend_schema(kSchema, write).value(), write);
+    KESTREL_CHECK(status.ok(), "{}", get_message(status));
+    return true;
+  }
   pb::ImageUpload upload;
-  if (is_accepted(gateway::read_image_upload, upload)) {
+  if (is_accepted(gateway::read_image_upload, attribute_reader, upload)) {
     KESTREL_CHECK(upload.vectors().size() == upload.image_ids_size() * sizeof(HalfVector),
                   "image_count={}", upload.image_ids_size());
     for (std::size_t offset = 0; offset < upload.vectors().size(); offset += sizeof(HalfVector)) {
@@ -89,7 +112,7 @@ bool decode_json_request(std::string_view input) {
     }
     return true;
   }
-  return is_accepted(gateway::read_search_request, gateway::SearchRequest()) ||
+  return is_accepted(gateway::read_search_request, attribute_reader, gateway::SearchRequest()) ||
          is_accepted(gateway::read_id_list, "image_ids", &pb::Write::mutable_delete_images,
                      pb::Write()) ||
          is_accepted(gateway::read_visibility_changes, pb::Write()) ||
@@ -156,6 +179,9 @@ void add_request_targets(Targets& targets) {
            "category_ids":[0,65535],"max_per_merchant":2,
            "merchant_ids":[1,2],
            "uploaded_after":"2020-01-02T03:04:05.6+01:00","min_score":0.5,"timeout_ms":100})",
+       R"({"changes":[{"product_id":1,"set":{"integer":-1,"tags":["red","a"]},"unset":["boolean"]}]})",
+       R"({"image_id":1,"buyer":{"id":7},"exclude_merchant_ids":[1],"filter":{"boolean":{"eq":true},
+           "integer":{"gt":1,"in":[2]},"tags":{"any":["red"],"none":["a"]}}})",
        R"({"image_ids":[1,"2"]})", R"({"changes":[{"merchant_id":1,)" + rule + "}]}",
        R"({"mode":"suspended","blocked_buyers":[1],"excluded_regions":["de"]})"}};
   targets["rpc_frames"] = {decode_rpc_frames,

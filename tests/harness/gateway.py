@@ -44,6 +44,15 @@ class Gateway(HttpClient):
         changes = [{"merchant_id": merchant_id, **change} for merchant_id in merchant_ids]
         return self.write_items("/v1/merchants/visibility", "changes", changes)
 
+    def declare_attribute(self, name: str, type_name: str, target: str = "product") -> int:
+        body = {"name": name, "type": type_name, "target": target}
+        return int(self.call_endpoint("POST", "/v1/admin/attributes", body)["log_position"])
+
+    def change_attributes(self, target: str, ids: Iterable[int], **change: Any) -> int:
+        """`target` is "product" or "merchant"."""
+        changes = [{f"{target}_id": item_id, **change} for item_id in ids]
+        return self.write_items(f"/v1/{target}s/attributes", "changes", changes)
+
     def search_vector(self, vector: Sequence[float], **fields: Any) -> Json:
         body = {"vector": list(vector), "buyer": DEFAULT_BUYER, **fields}
         return self.call_endpoint("POST", "/v1/search", body)

@@ -3,6 +3,8 @@
 from kestrel_search.client import Client
 from kestrel_search.errors import ApiError, KestrelError, UnavailableError
 from kestrel_search.models import (
+    Attribute,
+    AttributeChange,
     Buyer,
     Counts,
     Coverage,
@@ -17,6 +19,8 @@ from kestrel_search.models import (
 
 __all__ = [
     "ApiError",
+    "Attribute",
+    "AttributeChange",
     "Buyer",
     "Client",
     "Counts",

@@ -9,6 +9,12 @@ from urllib.parse import urlencode
 
 from numpy.typing import ArrayLike
 
+from kestrel_search.attributes import (
+    encode_change,
+    encode_filter,
+    encode_value_column,
+    encode_values,
+)
 from kestrel_search.batching import BATCH_SIZE, split_batches
 from kestrel_search.encoding import (
     DIMENSION,
@@ -25,8 +31,14 @@ from kestrel_search.encoding import (
 )
 from kestrel_search.errors import ApiError, KestrelError
 from kestrel_search.models import (
+    Attribute,
+    AttributeChange,
+    AttributeTarget,
+    AttributeType,
+    AttributeValues,
     Buyer,
     Counts,
+    Filter,
     Id,
     Image,
     Json,
@@ -86,6 +98,8 @@ class Client:
         match_score: float | None = None,
         merchant_ids: Iterable[Id] | None = None,
         category_ids: Iterable[SupportsIndex] | None = None,
+        filter: Filter | None = None,
+        exclude_merchant_ids: Iterable[Id] | None = None,
         max_per_merchant: int | None = None,
         exclude_product_ids: Iterable[Id] | None = None,
         exclude_source_product: bool = False,
@@ -110,6 +124,8 @@ class Client:
             match_score=match_score,
             merchant_ids=merchant_ids,
             category_ids=category_ids,
+            filter=None if filter is None else encode_filter(filter),
+            exclude_merchant_ids=exclude_merchant_ids,
             max_per_merchant=max_per_merchant,
             exclude_product_ids=exclude_product_ids,
             exclude_source_product=exclude_source_product or None,
@@ -132,6 +148,7 @@ class Client:
         vectors: ArrayLike,
         *,
         category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
+        attributes: AttributeValues | Iterable[AttributeValues] | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
         """Add or replace one image for each row of `vectors`. All rows are validated first."""
@@ -143,12 +160,14 @@ class Client:
             encode_id_column(merchant_ids, "merchant_ids", len(ids)),
             encode_category_column(category_ids, len(ids)),
             validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
+            encode_value_column(attributes, len(ids)),
             strict=True,
         )
         images = (
             {"image_id": image, "product_id": product, "merchant_id": merchant}
             | encode_image_fields(vector, category)
-            for image, product, merchant, category, vector in rows
+            | values
+            for image, product, merchant, category, vector, values in rows
         )
         return self._write_batches("/v1/images", "images", images, idempotency_key)
 
@@ -160,6 +179,7 @@ class Client:
         vectors: ArrayLike,
         *,
         category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
+        attributes: AttributeValues | None = None,
         version: Id | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
@@ -177,6 +197,8 @@ class Client:
             for image, category, vector in rows
         ]
         body = encode_fields(merchant_id=merchant_id, images=images, version=version)
+        if attributes is not None:
+            body["attributes"] = encode_values(attributes, "attributes")
         key = idempotency_key or uuid.uuid4().hex
         return self._send_write("PUT", _get_product_images_path(product_id), body, key, 0)
 
@@ -253,6 +275,35 @@ class Client:
         key = idempotency_key or uuid.uuid4().hex
         return self._send_write("PUT", path, encode_fields(**vars(rules), version=version), key, 0)
 
+    def declare_attribute(
+        self, name: str, type: AttributeType, target: AttributeTarget = "product"
+    ) -> WriteResult:
+        """Needs the scope `admin`. Repeating a declaration changes nothing."""
+        body = {"name": name, "type": type, "target": target}
+        return self._send_write("POST", "/v1/admin/attributes", body, uuid.uuid4().hex, 0)
+
+    def list_attributes(self) -> list[Attribute]:
+        """Needs the scope `admin`."""
+        items = self._send_get("/v1/admin/attributes")["attributes"]
+        return [Attribute(item["name"], item["type"], item["target"]) for item in items]
+
+    def change_product_attributes(
+        self, changes: Iterable[AttributeChange], *, idempotency_key: str | None = None
+    ) -> WriteResult:
+        """Change the images that the products have now. Later uploads inherit nothing."""
+        return self._change_attributes("product", changes, idempotency_key)
+
+    def change_merchant_attributes(
+        self, changes: Iterable[AttributeChange], *, idempotency_key: str | None = None
+    ) -> WriteResult:
+        return self._change_attributes("merchant", changes, idempotency_key)
+
+    def get_merchant_attributes(
+        self, merchant_id: Id, *, min_log_position: int | None = None
+    ) -> Json:
+        path = f"{_get_merchant_path(merchant_id)}/attributes"
+        return dict(self._send_get(path, min_log_position=min_log_position)["attributes"])
+
     def get_rules(self, merchant_id: Id, *, min_log_position: int | None = None) -> Rules | None:
         body = self._find_record(f"{_get_merchant_path(merchant_id)}/visibility", min_log_position)
         return None if body is None else Rules.from_json(body)
@@ -299,6 +350,19 @@ class Client:
             if error.code == "not_found" and "no endpoint" not in str(error):
                 return None
             raise
+
+    def _change_attributes(
+        self, target: AttributeTarget, changes: Iterable[AttributeChange], key: str | None
+    ) -> WriteResult:
+        items = [
+            encode_change(change, target, f"changes[{index}]")
+            for index, change in enumerate(convert_to_list(changes, "changes"))
+        ]
+        _check_iterator(changes, items, key)
+        path = f"/v1/{target}s/attributes"
+        if isinstance(changes, set | frozenset):
+            return self._write_set(path, "changes", items, repr, key)
+        return self._write_batches(path, "changes", items, key)
 
     def _write_ids(
         self,

@@ -9,6 +9,12 @@ Json = dict[str, Any]
 Id = SupportsIndex | str
 Tier = Literal["hot", "cold"]
 Mode = Literal["public", "approved_only", "suspended"]
+AttributeType = Literal["integer", "boolean", "tags"]
+AttributeTarget = Literal["product", "merchant"]
+# By name: an integer, a boolean, or a collection of tags.
+AttributeValues = Mapping[str, SupportsIndex | Collection[str]]
+# By name or "merchant.NAME", and then by operator.
+Filter = Mapping[str, Mapping[str, SupportsIndex | Collection[SupportsIndex] | Collection[str]]]
 
 
 class WriteResult(int):
@@ -34,7 +40,7 @@ def is_single_pass(value: object) -> bool:
     return isinstance(value, Iterable) and not is_container and not hasattr(value, "__array__")
 
 
-class _RuleLists:
+class _ListFields:
     def __post_init__(self) -> None:
         """Copy iterators, which would be empty when a failed write is repeated."""
         for name, value in vars(self).items():
@@ -43,7 +49,7 @@ class _RuleLists:
 
 
 @dataclass(frozen=True)
-class VisibilityChange(_RuleLists):
+class VisibilityChange(_ListFields):
     """Changes the given rules of one merchant and keeps the others."""
 
     merchant_id: Id
@@ -58,7 +64,7 @@ class VisibilityChange(_RuleLists):
 
 
 @dataclass(frozen=True)
-class Rules(_RuleLists):
+class Rules(_ListFields):
     mode: Mode | None
     approved_buyers: Collection[int] = frozenset()
     blocked_buyers: Collection[int] = frozenset()
@@ -75,6 +81,23 @@ class Rules(_RuleLists):
 
 
 @dataclass(frozen=True)
+class Attribute:
+    name: str
+    type: AttributeType
+    target: AttributeTarget = "product"
+
+
+@dataclass(frozen=True)
+class AttributeChange(_ListFields):
+    """Changes the named attributes of the product or merchant `id`, and keeps the others."""
+
+    id: Id
+    set: AttributeValues | None = None
+    unset: Collection[str] | None = None
+    version: Id | None = None
+
+
+@dataclass(frozen=True)
 class _ImageSummary:
     image_id: int
     product_id: int
@@ -82,11 +105,14 @@ class _ImageSummary:
     tier: Tier
     uploaded_at: datetime
     category_id: int = field(default=0, kw_only=True)
+    # Empty in a list of images.
+    attributes: Json = field(default_factory=dict, kw_only=True, hash=False)
 
 
 def _parse_summary(body: Json) -> Json:
     return {name: int(body[name]) for name in ("image_id", "product_id", "merchant_id")} | {
         "category_id": body["category_id"],
+        "attributes": body.get("attributes", {}),
         "tier": body["tier"],
         "uploaded_at": datetime.fromisoformat(body["uploaded_at"]),
     }

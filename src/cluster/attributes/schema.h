@@ -39,7 +39,7 @@ class Schema {
   std::size_t get_size() const { return message_.attributes_size(); }
   // Requires index < get_size().
   const pb::Attribute& get_attribute(AttributeIndex index) const {
-    return message_.attributes(static_cast<int>(index));
+    return message_.attributes().at(static_cast<int>(index));
   }
   std::optional<AttributeIndex> find_attribute(std::string_view name) const;
   std::optional<TagIndex> find_tag(AttributeIndex index, std::string_view tag) const;

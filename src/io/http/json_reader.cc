@@ -153,6 +153,16 @@ void JsonValue::read_object(std::initializer_list<JsonField> fields) const {
   }
 }
 
+void JsonValue::read_members(
+    absl::FunctionRef<void(std::string_view key, const JsonValue&)> visit) const {
+  dom::object object;
+  if (element_.get(object)) return report_error("expected an object");
+  for (const auto [key, element] : object) {
+    if (has_error()) return;
+    visit(key, JsonValue(element, status_, this, key));
+  }
+}
+
 void JsonValue::read_array(std::size_t min_size, std::size_t max_size, JsonVisitor visit) const {
   dom::array array;
   if (element_.get(array)) return report_error("expected an array");
@@ -252,6 +262,22 @@ absl::Time JsonValue::read_time() const {
     report_error("expected an RFC 3339 time, such as 2027-01-08T19:00:00Z");
   }
   return time;
+}
+
+std::optional<std::int32_t> JsonValue::find_int32() const {
+  double value = 0;
+  if (element_.get(value) || value < INT32_MIN || value > INT32_MAX || value != std::floor(value))
+    return std::nullopt;
+  return static_cast<std::int32_t>(value);
+}
+
+std::string JsonValue::format_excerpt() const {
+  constexpr std::size_t kMaxExcerptBytes = 100;
+  std::string text = simdjson::minify(element_);
+  if (text.size() <= kMaxExcerptBytes) return text;
+  std::size_t size = kMaxExcerptBytes;
+  while ((text[size] & 0xC0) == 0x80) --size;  // Inside a UTF-8 sequence.
+  return text.substr(0, size) + "...";
 }
 
 std::uint64_t JsonValue::compute_fingerprint() const { return hash_element(element_, 0); }

@@ -34,6 +34,8 @@ class JsonValue {
  public:
   // Rejects unknown, duplicate and missing fields. Takes at most 64 fields.
   void read_object(std::initializer_list<JsonField> fields) const;
+  // Visits the members of an object whose keys are data. A value may be null, and a key may repeat.
+  void read_members(absl::FunctionRef<void(std::string_view key, const JsonValue&)> visit) const;
   void read_array(std::size_t min_size, std::size_t max_size, JsonVisitor visit) const;
   // Reads an array of exactly numbers.size() numbers.
   void read_numbers(std::span<double> numbers) const;
@@ -50,6 +52,15 @@ class JsonValue {
   std::size_t read_choice(std::span<const std::string_view> choices) const;
   // RFC 3339.
   absl::Time read_time() const;
+
+  // For callers that word their own errors.
+  bool is_object() const { return element_.is_object(); }
+  bool is_array() const { return element_.is_array(); }
+  bool is_string() const { return element_.is_string(); }
+  bool is_bool() const { return element_.is_bool(); }
+  std::optional<std::int32_t> find_int32() const;
+  // The start of the value's JSON text.
+  std::string format_excerpt() const;
 
   // Ignores whitespace, the order of fields, and the notation of numbers, for which a decimal
   // string counts too. The log stores results, so they must not change between releases.

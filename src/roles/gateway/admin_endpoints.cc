@@ -154,6 +154,19 @@ void handle_request_rebuild(const Call& call) {
   edit_manifest(call, edit, {202, "{}"});
 }
 
+void handle_list_attributes(const Call& call) {
+  call.wait_for_commit(make_deadline(kAdminTimeout), [call] {
+    if (!call.check_key()) return;
+    http::JsonWriter writer;
+    writer.begin_object().add_key("attributes").begin_array();
+    for (const pb::Attribute& attribute : call.get_schema()->get_message().attributes()) {
+      write_declaration_fields(attribute, writer.begin_object());
+      writer.end_object();
+    }
+    call.send_json(writer.end_array().end_object());
+  });
+}
+
 void handle_list_keys(const Call& call) { call.worker->reports.keys.add_call(call); }
 
 http::Response render_keys(const Services& services, Deadline deadline) {

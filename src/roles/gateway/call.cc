@@ -1,8 +1,15 @@
 #include "roles/gateway/call.h"
 
+#include "cluster/manifest/feature_level.h"
+#include "roles/gateway/api_values.h"
 #include "roles/gateway/preconditions.h"
 
 namespace kestrel::gateway {
+namespace {
+
+constexpr auto kSchemaTimeout = std::chrono::seconds(4);
+
+}  // namespace
 
 http::Response make_unauthenticated_response(std::string_view message) {
   http::Response response = http::make_error_response(401, "unauthenticated", message);
@@ -10,7 +17,7 @@ http::Response make_unauthenticated_response(std::string_view message) {
   return response;
 }
 
-bool Call::read_body(http::JsonVisitor visit) const {
+bool Call::read_body(http::JsonVisitor visit, const AttributeReader* attributes) const {
   const bool is_large = get_request().body.size() > http::JsonReader::kMaxReusedDocumentBytes;
   if (is_large && !worker->services.parse_permits.try_acquire()) {
     send_error(429, "overloaded", "too many large requests are in progress");
@@ -18,8 +25,26 @@ bool Call::read_body(http::JsonVisitor visit) const {
   }
   const Status status = worker->json.read_document(get_request().body, visit);
   if (is_large) worker->services.parse_permits.release();
-  if (!status.ok()) send_error(400, "invalid_argument", get_message(status));
-  return status.ok();
+  if (status.ok()) return true;
+  if (attributes == nullptr || !attributes->has_undeclared_name() || has_confirmed_schema) {
+    send_error(400, "invalid_argument", get_message(status));
+    return false;
+  }
+  const Clock::duration timeout =
+      is_read(route->request_class)
+          ? scan_timeout(get_request().body).value_or(query::kDefaultReadTimeout)
+          : kSchemaTimeout;
+  Call retry = *this;
+  retry.has_confirmed_schema = true;
+  // Leaves time for the reply.
+  wait_for_commit(get_request().received_at + timeout * 3 / 4,
+                  [retry] { retry.route->handle(retry); });
+  return false;
+}
+
+const attributes::SharedSchema& Call::get_schema() const {
+  worker->services.cluster.synchronize_schema(worker->schema);
+  return worker->schema;
 }
 
 std::optional<Deadline> Call::begin_change(Clock::duration timeout) const {
@@ -56,6 +81,13 @@ bool Call::check_key() const {
   if (manifest.version() == manifest_version) return true;
   const Status status = check_key_exists(manifest, client_id);
   if (!status.ok()) send_response(make_unauthenticated_response(get_message(status)));
+  return status.ok();
+}
+
+bool Call::check_feature(std::string_view name, std::uint32_t required_level) const {
+  const pb::Manifest& manifest = worker->reads.get_coordinator().get_topology()->manifest;
+  const Status status = manifest::check_feature(name, required_level, manifest.feature_level());
+  if (!status.ok()) send_error(409, "conflict", get_message(status));
   return status.ok();
 }
 
@@ -111,6 +143,20 @@ void Call::wait_for_position(LogPosition position, Deadline deadline,
                           [*this, position, deadline, done = std::move(done)] {
                             wait_for_position(position, deadline, done);
                           });
+}
+
+void Call::wait_for_commit(Deadline deadline, std::function<void()> done) const {
+  const auto finish = [call = *this, done = std::move(done)](bool is_applied) {
+    if (is_applied) return done();
+    call.send_error(
+        503, is_read(call.route->request_class) ? "visibility_unconfirmed" : "log_unavailable",
+        "the gateway cannot confirm the declared attributes with the log; nothing was changed");
+  };
+  worker->appends.confirm_commit(
+      deadline, [call = *this, deadline, finish](const Result<pb::CommitConfirmation>& commit) {
+        if (!commit.ok()) return finish(false);
+        call.wait_for_position(commit->commit_position(), deadline, finish);
+      });
 }
 
 }  // namespace kestrel::gateway

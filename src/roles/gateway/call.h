@@ -8,6 +8,7 @@
 #include "io/http/json_writer.h"
 #include "io/http/message.h"
 #include "roles/gateway/admin_queue.h"
+#include "roles/gateway/attribute_json.h"
 #include "roles/gateway/log_monitor.h"
 #include "roles/gateway/read_driver.h"
 #include "roles/gateway/recall/recent_queries.h"
@@ -44,6 +45,7 @@ struct Worker {
   ReadDriver reads{loop, services.context, services.cluster};
   log_client::LogClient appends{services.context, &loop};  // Saves two thread wakeups per write.
   http::JsonReader json;
+  attributes::SharedSchema schema = nullptr;  // See Call::get_schema.
 };
 
 // Returns 401 with the WWW-Authenticate header.
@@ -55,8 +57,13 @@ http::Response make_unauthenticated_response(std::string_view message);
 // Exactly one send_* call, on the worker's loop, ends it. Copyable.
 struct Call {
   const http::Request& get_request() const { return exchange.get_request(); }
-  // Returns false, after sending a 400 or 429, if the body is invalid or memory is short.
-  [[nodiscard]] bool read_body(http::JsonVisitor visit) const;
+  // Returns false, after sending a 400 or 429, if the body is invalid or memory is short. If
+  // `attributes`, which `visit` uses, finds an undeclared name, it instead runs the handler again
+  // with a schema that the log has confirmed.
+  [[nodiscard]] bool read_body(http::JsonVisitor visit,
+                               const AttributeReader* attributes = nullptr) const;
+  // Reflects every position that the gateway has applied.
+  const attributes::SharedSchema& get_schema() const;
 
   // Returns the deadline of a change that may take `timeout`. Returns nothing, after sending a 503,
   // if the client may have given up: the change could then undo the client's later ones.
@@ -66,6 +73,9 @@ struct Call {
   void start_read(query::ReadSpec spec, std::function<void(const query::ReadResult&)> done) const;
   // Returns false, after sending a 401, if the gateway's manifest no longer holds the key.
   [[nodiscard]] bool check_key() const;
+
+  // Returns false, after sending a 409, if the cluster's feature level is below `required_level`.
+  [[nodiscard]] bool check_feature(std::string_view name, std::uint32_t required_level) const;
 
   // Returns false, after sending a 429, unless Exchange::reserve_response_memory() succeeds.
   [[nodiscard]] bool reserve_memory(std::size_t byte_count,
@@ -85,6 +95,10 @@ struct Call {
   void wait_for_position(LogPosition position, Deadline deadline,
                          std::function<void(bool)> done) const;
 
+  // Calls `done` on the loop once the gateway has applied every write that was acknowledged before
+  // this call. Sends a 503 instead at `deadline`.
+  void wait_for_commit(Deadline deadline, std::function<void()> done) const;
+
   // Returns a callback for another thread, which runs `callback` on the worker's loop.
   template <typename Callback>
   auto bind_to_loop(Callback callback) const {
@@ -102,6 +116,7 @@ struct Call {
   std::uint64_t key_owner = 0;         // Identifies the key, across its rotations.
   bool has_read_scope = false;         // Whether the key may learn about hidden images.
   std::uint64_t manifest_version = 0;  // Of the manifest that authenticated the request.
+  bool has_confirmed_schema = false;   // See read_body().
 };
 
 }  // namespace kestrel::gateway

@@ -37,6 +37,7 @@ void send_image(const Call& call, const query::ReadResult& result) {
   }
   http::JsonWriter writer;
   write_record_fields(result.images[0], writer.begin_object());
+  write_image_attributes(*call.get_schema(), result.images[0].attributes.get(), writer);
   writer.add_key("vector").begin_array();
   for (const float component : decode_half_vector(*result.vector)) writer.add_number(component);
   call.send_json(writer.end_array().end_object());
@@ -88,6 +89,16 @@ void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
   call.send_response(response);
 }
 
+void send_merchant_attributes(const Call& call, const query::ReadResult& /*result*/) {
+  const auto values = call.worker->services.cluster.get_newest_merchant_values();
+  const pb::AttributeChange* stored = values->find_merchant(call.parameters.id);
+  if (stored == nullptr) stored = &pb::AttributeChange::default_instance();
+  http::JsonWriter writer;
+  writer.begin_object().add_key("merchant_id").add_id(call.parameters.id).add_key("attributes");
+  write_attribute_values(*call.get_schema(), stored->values(), writer);
+  call.send_json(writer.end_object());
+}
+
 void send_counts(const Call& call, const query::ReadResult& result) {
   http::JsonWriter writer;
   writer.begin_object();
@@ -122,6 +133,12 @@ void handle_get_visibility(const Call& call) {
   query::ReadSpec spec = make_catalog_spec(call);
   spec.matches_nothing = true;
   start_catalog_read(call, std::move(spec), send_visibility);
+}
+
+void handle_get_merchant_attributes(const Call& call) {
+  query::ReadSpec spec = make_catalog_spec(call);
+  spec.matches_nothing = true;
+  start_catalog_read(call, std::move(spec), send_merchant_attributes);
 }
 
 void handle_count_images(const Call& call) {

@@ -29,6 +29,11 @@ void ClusterState::add_log_state(const log_client::LogState& state,
 
   std::unique_lock lock(mutex_);
   if (topology) topology_.swap(topology);
+  if (schema_ != state.schema) {
+    schema_ = state.schema;
+    schema_address_ = schema_.get();
+  }
+  merchant_values_ = state.merchant_values;
   freshness_.observe_log_time(state.time_ms);  // Readiness then follows the rule of reads.
   history_.add_record({state.position, state.time_ms, Clock::now()});
   const LogPosition oldest_position = history_.round_up(0).position;
@@ -98,6 +103,17 @@ std::int64_t ClusterState::get_staleness_ms() const {
 std::shared_ptr<const query::Topology> ClusterState::get_topology() const {
   const std::lock_guard lock(mutex_);
   return topology_;
+}
+
+void ClusterState::synchronize_schema(attributes::SharedSchema& schema) const {
+  if (schema && schema.get() == schema_address_) return;
+  const std::lock_guard lock(mutex_);
+  schema = schema_;
+}
+
+attributes::SharedMerchantValues ClusterState::get_newest_merchant_values() const {
+  const std::lock_guard lock(mutex_);
+  return merchant_values_;
 }
 
 Result<bool> ClusterState::check_visibility(LogPosition position, MerchantId merchant_id,

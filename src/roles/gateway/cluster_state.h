@@ -57,6 +57,9 @@ class ClusterState {
   std::shared_ptr<const visibility::RuleSet> get_newest_rules() const {
     return rules_.get_newest_rules();
   }
+  // Both reflect every applied position. `schema` is the caller's copy, and is updated if needed.
+  void synchronize_schema(attributes::SharedSchema& schema) const;
+  attributes::SharedMerchantValues get_newest_merchant_values() const;
   // Decides at an applied `position`. Returns kUnavailable if it is no longer fresh.
   Result<bool> check_visibility(LogPosition position, MerchantId merchant_id, BuyerId buyer_id,
                                 const std::string& region) const;
@@ -75,10 +78,13 @@ class ClusterState {
 
   visibility::RuleHistory rules_;
   std::atomic<std::uint64_t> uploaded_image_count_ = 0;
+  alignas(64) std::atomic<const attributes::Schema*> schema_address_ = nullptr;  // Of schema_.
 
   alignas(64) std::atomic<std::uint64_t> version_ = 0;  // Changes under mutex_.
   alignas(64) mutable std::mutex mutex_;                // Guards the fields below.
   std::shared_ptr<const query::Topology> topology_;     // Null before the first manifest.
+  attributes::SharedSchema schema_ = std::make_shared<attributes::Schema>();
+  attributes::SharedMerchantValues merchant_values_;
   query::PositionHistory history_;
   query::FreshnessTracker freshness_;
   std::uint64_t freshness_version_ = 0;

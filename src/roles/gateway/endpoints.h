@@ -18,17 +18,22 @@ void handle_delist_products(const Call& call);
 void handle_relist_products(const Call& call);
 void handle_change_visibility(const Call& call);
 void handle_replace_visibility(const Call& call);
+void handle_declare_attribute(const Call& call);
+void handle_change_product_attributes(const Call& call);
+void handle_change_merchant_attributes(const Call& call);
 
 // catalog_endpoints.cc
 void handle_get_image(const Call& call);
 void handle_list_images(const Call& call);
 void handle_list_product_images(const Call& call);
 void handle_get_visibility(const Call& call);
+void handle_get_merchant_attributes(const Call& call);
 void handle_count_images(const Call& call);
 
 // admin_endpoints.cc
 void handle_request_handoff(const Call& call);
 void handle_request_rebuild(const Call& call);
+void handle_list_attributes(const Call& call);
 void handle_list_keys(const Call& call);
 http::Response render_keys(const Services& services, Deadline deadline);
 void handle_create_key(const Call& call);

@@ -25,6 +25,16 @@ std::string parse_body(const std::string& text, void (*read)(const http::JsonVal
       http::JsonReader().read_document(text, [&](const auto& body) { read(body, output); }));
 }
 
+// The same without declared attributes.
+template <typename Output>
+std::string parse_body(const std::string& text,
+                       void (*read)(const http::JsonValue&, AttributeReader&, Output&),
+                       Output& output) {
+  AttributeReader attributes;
+  return get_message(http::JsonReader().read_document(
+      text, [&](const auto& body) { read(body, attributes, output); }));
+}
+
 class SearchJsonTest : public testing::Test {
  protected:
   std::string parse_search(const std::string& text) {

@@ -1,20 +1,31 @@
+#include "cluster/manifest/feature_level.h"
 #include "roles/gateway/endpoints.h"
 #include "roles/gateway/search_json.h"
 
 namespace kestrel::gateway {
 namespace {
 
+// The read position may follow the schema that the filter was encoded with.
+bool has_added_tags(const attributes::Schema& schema, const UnknownTags& tags) {
+  return std::ranges::any_of(
+      tags, [&](const auto& tag) { return schema.find_tag(tag.first, tag.second).has_value(); });
+}
+
 void search_by_vector(const Call& call, SearchRequest& request) {
   call.worker->services.recent_queries.offer_search(request.spec);
   call.start_read(
-      std::move(request.spec), [call, allows_partial = request.allows_partial,
-                                max_hit_count = request.max_hit_count](query::ReadResult result) {
+      std::move(request.spec),
+      [call, allows_partial = request.allows_partial, max_hit_count = request.max_hit_count,
+       unknown_tags = std::move(request.unknown_tags)](query::ReadResult result) {
+        const attributes::Schema& schema = *call.get_schema();
+        if (has_added_tags(schema, unknown_tags)) return handle_search(call);
         if (result.images.size() > max_hit_count) result.images.resize(max_hit_count);
         const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
         call.worker->metrics.record_search(result, elapsed);
         if (result.coverage.is_partial() && !allows_partial)
           return call.send_coverage_error(result.coverage);
-        call.send_response({.body = write_search_response(result, elapsed, call.has_read_scope)});
+        call.send_response(
+            {.body = write_search_response(result, schema, elapsed, call.has_read_scope)});
       });
 }
 
@@ -72,7 +83,15 @@ void search_by_image(const Call& call, ImageId image_id, SearchRequest request) 
 
 void handle_search(const Call& call) {
   SearchRequest request;
-  if (!call.read_body([&](const auto& body) { read_search_request(body, request); })) return;
+  AttributeReader attributes(call.get_schema());
+  const auto read_request = [&](const auto& body) {
+    read_search_request(body, attributes, request);
+  };
+  if (!call.read_body(read_request, &attributes)) return;
+  if (!request.spec.request.search().excluded_merchant_ids().empty() &&
+      !call.check_feature("exclude_merchant_ids", manifest::kAttributeLevel)) {
+    return;
+  }
   request.spec.received_at = http::get_timeout_start(call.get_request(), request.spec.timeout);
   const config::Settings& settings = call.worker->services.context.node.settings;
   request.spec.request.mutable_search()->set_effort(settings.search_effort);

@@ -41,6 +41,30 @@ void read_categories(const JsonValue& value, pb::SearchOperation& search) {
   sort_unique(*search.mutable_category_ids());
 }
 
+void read_filter(const JsonValue& value, AttributeReader& attributes, SearchRequest& request) {
+  ParsedFilter filter;
+  attributes.read_filter(value, filter);
+  pb::SearchOperation& search = *request.spec.request.mutable_search();
+  if (!filter.product_filter.conditions().empty())
+    *search.mutable_product_filter() = std::move(filter.product_filter);
+  if (!filter.merchant_filter.conditions().empty())
+    *search.mutable_merchant_filter() = std::move(filter.merchant_filter);
+  request.spec.matches_nothing |= filter.matches_nothing;
+  request.unknown_tags = std::move(filter.unknown_tags);
+}
+
+// plan_limits counts the named merchants, so it must not count excluded ones.
+void remove_excluded_merchants(query::ReadSpec& spec) {
+  pb::SearchOperation& search = *spec.request.mutable_search();
+  IdField& ids = *search.mutable_merchant_ids();
+  if (ids.empty()) return;
+  const auto is_excluded = [&](MerchantId id) {
+    return std::ranges::binary_search(search.excluded_merchant_ids(), id);
+  };
+  ids.erase(std::remove_if(ids.begin(), ids.end(), is_excluded), ids.end());
+  spec.matches_nothing |= ids.empty();
+}
+
 // Replaces the client's limit and merchant cap with those that the nodes search for. A limit that
 // the merchants cannot fill under a cap would make every partition scan all their images.
 void plan_limits(SearchRequest& request) {
@@ -66,7 +90,8 @@ TimeMs read_last_time_before(const JsonValue& value) {
 
 }  // namespace
 
-void read_search_request(const JsonValue& body, SearchRequest& request) {
+void read_search_request(const JsonValue& body, AttributeReader& attributes,
+                         SearchRequest& request) {
   query::ReadSpec& spec = request.spec;
   pb::SearchOperation& search = *spec.request.mutable_search();
   search.set_limit(kDefaultLimit);
@@ -97,6 +122,9 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
          read_categories(value, search);
          spec.matches_nothing |= search.category_ids().empty();
        }},
+      {"filter", kOptional, [&](auto& value) { read_filter(value, attributes, request); }},
+      {"exclude_merchant_ids", kOptional,
+       [&](auto& value) { read_id_set(value, *search.mutable_excluded_merchant_ids()); }},
       {"max_per_merchant", kOptional,
        [&](auto& value) { search.set_max_per_merchant(value.read_integer(1, kMaxLimit)); }},
       {"exclude_product_ids", kOptional,
@@ -118,6 +146,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   } else if (request.excludes_source_product && !request.image_id) {
     body.report_error("exclude_source_product requires image_id");
   }
+  remove_excluded_merchants(spec);
   plan_limits(request);
   if (match_score) {
     spec.match_score = *match_score;
@@ -127,12 +156,13 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   }
 }
 
-std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed,
-                                  bool with_work_counts) {
+std::string write_search_response(const query::ReadResult& result, const attributes::Schema& schema,
+                                  Clock::duration elapsed, bool with_work_counts) {
   http::JsonWriter writer(1024 + 220 * result.images.size());
   writer.begin_object().add_key("hits").begin_array();
   for (const query::Image& hit : result.images) {
     write_image_fields(hit, writer.begin_object());
+    write_image_attributes(schema, hit.attributes.get(), writer);
     writer.add_key("score").add_number(std::clamp(hit.score, -1.0F, 1.0F)).end_object();
   }
   write_coverage_fields(result.coverage, writer.end_array());

@@ -1,7 +1,7 @@
 // The request and response bodies of POST /v1/search.
 #pragma once
 
-#include "io/http/json_reader.h"
+#include "roles/gateway/attribute_json.h"
 #include "roles/gateway/query/read.h"
 
 namespace kestrel::gateway {
@@ -12,11 +12,13 @@ struct SearchRequest {
   std::optional<ImageId> image_id;
   bool excludes_source_product = false;
   bool allows_partial = true;
+  UnknownTags unknown_tags;  // See ParsedFilter.
 };
 
-void read_search_request(const http::JsonValue& body, SearchRequest& request);
+void read_search_request(const http::JsonValue& body, AttributeReader& attributes,
+                         SearchRequest& request);
 // The counts of work include hidden images, so they are 0 unless `with_work_counts` is set.
-std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed,
-                                  bool with_work_counts = true);
+std::string write_search_response(const query::ReadResult& result, const attributes::Schema& schema,
+                                  Clock::duration elapsed, bool with_work_counts = true);
 
 }  // namespace kestrel::gateway

@@ -14,8 +14,21 @@ constexpr std::size_t kMaxIdempotencyKeyBytes = 255;
 struct WriteSummary {
   std::size_t image_count;
   bool is_replacement;
-  std::vector<std::uint64_t> versioned_ids;
+  bool is_declaration;
+  std::vector<std::uint64_t> versioned_ids;  // Of every item, if any item has a version.
 };
+
+WriteSummary summarize_write(const pb::Write& write) {
+  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
+                       write.upload_images().replaces_product(), write.has_declare_attributes(),
+                       record::list_versioned_ids(write)};
+  const pb::AttributeChanges* list = record::find_attribute_changes(write);
+  if (list != nullptr && std::ranges::any_of(list->changes(), &pb::AttributeChange::has_version)) {
+    for (const pb::AttributeChange& change : list->changes())
+      summary.versioned_ids.push_back(change.id());
+  }
+  return summary;
+}
 
 void send_version_conflict(const Call& call, std::string_view reason) {
   call.send_error(409, "conflict",
@@ -37,6 +50,7 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
     case pb::APPEND_OUTCOME_KEY_CONFLICT:
     case pb::APPEND_OUTCOME_UPGRADE_PENDING:
     case pb::APPEND_OUTCOME_IMPORT_PENDING:
+    case pb::APPEND_OUTCOME_SCHEMA_CONFLICT:
       return call.send_error(409, "conflict", response.message());
     case pb::APPEND_OUTCOME_VERSION_CONFLICT:
       return send_version_conflict(call, response.message());
@@ -77,7 +91,7 @@ void send_append_result(const Call& call, const WriteSummary& write,
     }
     writer.end_array();
   }
-  call.send_json(writer.end_object());
+  call.send_json(writer.end_object(), write.is_declaration ? 201 : 200);
 }
 
 // The log stores results, so they must not change between releases.
@@ -174,9 +188,18 @@ bool continue_deletion(const Submission& submission, const pb::Write& deletion,
   return true;
 }
 
+// Another write has added tags, which happens a bounded number of times.
+void encode_request_again(const Submission& submission, LogPosition schema_position) {
+  const Call& call = submission.call;
+  call.wait_for_position(schema_position, submission.deadline, [call](bool is_applied) {
+    if (is_applied) return call.route->handle(call);
+    call.send_error(503, "log_unavailable",
+                    "the gateway has not received the newest tags; nothing was changed");
+  });
+}
+
 void submit_write(const Submission& submission, pb::Write write) {
-  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
-                       write.upload_images().replaces_product(), record::list_versioned_ids(write)};
+  WriteSummary summary = summarize_write(write);
   std::optional<pb::Write> deletion;
   if (!write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants()))
     deletion = write;
@@ -186,12 +209,15 @@ void submit_write(const Submission& submission, pb::Write write) {
        deletion = std::move(deletion)](const Result<pb::AppendResponse>& response) {
         if (deletion && response.ok() && continue_deletion(submission, *deletion, *response))
           return;
+        if (response.ok() && response->outcome() == pb::APPEND_OUTCOME_SCHEMA_OUTDATED)
+          return encode_request_again(submission, response->last_position());
         send_append_result(submission.call, summary, response);
       });
 }
 
 void append_write(const Call& call,
-                  absl::FunctionRef<void(const http::JsonValue&, pb::Write&)> read_write) {
+                  absl::FunctionRef<void(const http::JsonValue&, pb::Write&)> read_write,
+                  const AttributeReader* attributes = nullptr) {
   const std::optional<std::string>& key = call.get_request().idempotency_key;
   if (key && (key->empty() || key->size() > kMaxIdempotencyKeyBytes)) {
     return call.send_error(400, "invalid_argument",
@@ -204,7 +230,8 @@ void append_write(const Call& call,
     read_write(body, write);
     if (key && !body.has_error()) request_fingerprint = compute_request_fingerprint(call, body);
   };
-  if (!call.read_body(read_request)) return;
+  if (!call.read_body(read_request, attributes)) return;
+  if (attributes != nullptr) *write.mutable_new_tags() = attributes->get_new_tags();
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
   submit_write({call, request_fingerprint, *deadline}, std::move(write));
@@ -216,18 +243,31 @@ void append_id_list(const Call& call, std::string_view field_name,
       call, [&](auto& body, pb::Write& write) { read_id_list(body, field_name, get_list, write); });
 }
 
+void append_attribute_changes(const Call& call, pb::AttributeTarget target,
+                              pb::AttributeChanges* (pb::Write::*get_changes)()) {
+  AttributeReader attributes(call.get_schema());
+  const auto read_write = [&](const http::JsonValue& body, pb::Write& write) {
+    read_attribute_changes(body, target, attributes, *(write.*get_changes)());
+  };
+  append_write(call, read_write, &attributes);
+}
+
 }  // namespace
 
 void handle_upload_images(const Call& call) {
-  append_write(call, [](auto& body, pb::Write& write) {
-    read_image_upload(body, *write.mutable_upload_images());
-  });
+  AttributeReader attributes(call.get_schema());
+  const auto read_write = [&](const http::JsonValue& body, pb::Write& write) {
+    read_image_upload(body, attributes, *write.mutable_upload_images());
+  };
+  append_write(call, read_write, &attributes);
 }
 
 void handle_replace_product_images(const Call& call) {
-  append_write(call, [&](auto& body, pb::Write& write) {
-    read_product_replacement(body, call.parameters.id, write);
-  });
+  AttributeReader attributes(call.get_schema());
+  const auto read_write = [&](const http::JsonValue& body, pb::Write& write) {
+    read_product_replacement(body, call.parameters.id, attributes, write);
+  };
+  append_write(call, read_write, &attributes);
 }
 
 void handle_delete_images(const Call& call) {
@@ -258,6 +298,25 @@ void handle_replace_visibility(const Call& call) {
   append_write(call, [&](auto& body, pb::Write& write) {
     read_visibility_replacement(body, call.parameters.id, write);
   });
+}
+
+void handle_declare_attribute(const Call& call) {
+  append_write(call, [](const http::JsonValue& body, pb::Write& write) {
+    pb::Attribute& declaration = *write.mutable_declare_attributes()->add_attributes();
+    read_declaration(body, declaration);
+    if (declaration.target() == pb::ATTRIBUTE_TARGET_PRODUCT)
+      body.report_error("target: only attributes of merchants are supported");
+  });
+}
+
+void handle_change_product_attributes(const Call& call) {
+  append_attribute_changes(call, pb::ATTRIBUTE_TARGET_PRODUCT,
+                           &pb::Write::mutable_change_product_attributes);
+}
+
+void handle_change_merchant_attributes(const Call& call) {
+  append_attribute_changes(call, pb::ATTRIBUTE_TARGET_MERCHANT,
+                           &pb::Write::mutable_change_merchant_attributes);
 }
 
 }  // namespace kestrel::gateway

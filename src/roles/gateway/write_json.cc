@@ -102,16 +102,33 @@ auto make_vector_reader(pb::ImageUpload& upload) {
   };
 }
 
-void read_image(const JsonValue& item, pb::ImageUpload& upload) {
+auto make_attribute_reader(AttributeReader& attributes, pb::AttributeValues& list) {
+  return [&](const JsonValue& value) {
+    attributes.read_values(value, pb::ATTRIBUTE_TARGET_PRODUCT, *list.mutable_values());
+  };
+}
+
+// pb::ImageUpload lists no attributes while no image has any.
+void append_attributes(pb::AttributeValues list, pb::ImageUpload& upload) {
+  if (list.values().empty() && upload.attributes().empty()) return;
+  while (upload.attributes_size() + 1 < upload.image_ids_size()) upload.add_attributes();
+  *upload.add_attributes() = std::move(list);
+}
+
+void read_image(const JsonValue& item, AttributeReader& attributes, pb::ImageUpload& upload) {
   CategoryId category_id = 0;
+  pb::AttributeValues values;
   item.read_object({
       {"image_id", kRequired, [&](auto& value) { upload.add_image_ids(value.read_id()); }},
       {"product_id", kRequired, [&](auto& value) { upload.add_product_ids(value.read_id()); }},
       {"merchant_id", kRequired, [&](auto& value) { upload.add_merchant_ids(value.read_id()); }},
       {"vector", kRequired, make_vector_reader(upload)},
       {"category_id", kOptional, [&](auto& value) { category_id = read_category_id(value); }},
+      {"attributes", kOptional, make_attribute_reader(attributes, values)},
   });
-  if (!item.has_error()) append_category(category_id, upload);
+  if (item.has_error()) return;
+  append_category(category_id, upload);
+  append_attributes(std::move(values), upload);
 }
 
 void read_product_images(const JsonValue& items, pb::ImageUpload& upload) {
@@ -141,22 +158,34 @@ void read_items(const JsonValue& body, std::string_view field_name, http::JsonVi
 
 }  // namespace
 
-void read_image_upload(const JsonValue& body, pb::ImageUpload& upload) {
-  read_items(body, "images", [&](auto& item) { read_image(item, upload); });
+void read_image_upload(const JsonValue& body, AttributeReader& attributes,
+                       pb::ImageUpload& upload) {
+  read_items(body, "images", [&](auto& item) { read_image(item, attributes, upload); });
 }
 
-void read_product_replacement(const JsonValue& body, ProductId product_id, pb::Write& write) {
+void read_product_replacement(const JsonValue& body, ProductId product_id,
+                              AttributeReader& attributes, pb::Write& write) {
   pb::ImageUpload& upload = *write.mutable_upload_images();
+  pb::AttributeValues values;
   MerchantId merchant_id = 0;
   body.read_object({
       {"merchant_id", kRequired, [&](auto& value) { merchant_id = value.read_id(); }},
       {"images", kRequired, [&](auto& items) { read_product_images(items, upload); }},
+      {"attributes", kOptional, make_attribute_reader(attributes, values)},
       {"version", kOptional, make_version_reader(write)},
   });
   if (upload.image_ids().empty()) return write.mutable_delete_products()->add_ids(product_id);
   upload.mutable_product_ids()->Resize(upload.image_ids_size(), product_id);
   upload.mutable_merchant_ids()->Resize(upload.image_ids_size(), merchant_id);
   upload.set_replaces_product(true);
+  while (!values.values().empty() && upload.attributes_size() < upload.image_ids_size())
+    *upload.add_attributes() = values;
+}
+
+void read_attribute_changes(const JsonValue& body, pb::AttributeTarget target,
+                            AttributeReader& attributes, pb::AttributeChanges& changes) {
+  read_items(body, "changes",
+             [&](auto& item) { attributes.read_change(item, target, *changes.add_changes()); });
 }
 
 void read_id_list(const JsonValue& body, std::string_view field_name,

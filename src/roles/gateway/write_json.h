@@ -3,13 +3,17 @@
 
 #include "base/types.h"
 #include "cluster/proto/record.pb.h"
-#include "io/http/json_reader.h"
+#include "roles/gateway/attribute_json.h"
 
 namespace kestrel::gateway {
 
-void read_image_upload(const http::JsonValue& body, pb::ImageUpload& upload);
+void read_image_upload(const http::JsonValue& body, AttributeReader& attributes,
+                       pb::ImageUpload& upload);
 // A replacement without images becomes a delete of the product.
-void read_product_replacement(const http::JsonValue& body, ProductId product_id, pb::Write& write);
+void read_product_replacement(const http::JsonValue& body, ProductId product_id,
+                              AttributeReader& attributes, pb::Write& write);
+void read_attribute_changes(const http::JsonValue& body, pb::AttributeTarget target,
+                            AttributeReader& attributes, pb::AttributeChanges& changes);
 void read_id_list(const http::JsonValue& body, std::string_view field_name,
                   pb::IdList* (pb::Write::*get_list)(), pb::Write& write);
 void read_visibility_changes(const http::JsonValue& body, pb::Write& write);

@@ -4,6 +4,7 @@
 #include "tools/cli/shard_option.h"
 #include "tools/import/file/export_descriptor.h"
 #include "tools/import/importer.h"
+#include "tools/import/schema_import.h"
 #include "tools/import/synthetic_source.h"
 
 namespace kestrel::cli {
@@ -23,8 +24,14 @@ struct ImportArguments {
   bool sends_uploads = false;
 };
 
-Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArguments& arguments) {
+// Without a cluster, only an export declares attributes.
+Result<std::unique_ptr<bulk_import::RowSource>> open_source(
+    const ImportArguments& arguments, const config::ClusterContext* cluster = nullptr) {
   import_file::FileSourceOptions files = arguments.files;
+  if (cluster != nullptr && arguments.synthetic_range.empty()) {
+    log_client::LogClient client(*cluster);
+    ASSIGN_OR_RETURN(files.schema, bulk_import::fetch_schema(client));
+  }
   if (!arguments.export_directories.empty()) {
     RETURN_IF_ERROR(import_file::add_export_files(arguments.export_directories, files));
   } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
@@ -45,7 +52,7 @@ Status run_import(const ImportArguments& arguments) {
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_context_with_store(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
-  ASSIGN_OR_RETURN(const auto source, open_source(arguments));
+  ASSIGN_OR_RETURN(const auto source, open_source(arguments, &context));
   if (source->get_file_sizes().empty()) return bulk_import::import_catalog_state(context, *source);
   return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)
                                  : bulk_import::import_rows(context, *source, options);

@@ -34,6 +34,12 @@ Status publish_files(const Path& directory, std::span<const Path> state_paths,
     descriptor.rules_bytes = std::filesystem::file_size(state_paths[0]);
     descriptor.delisted_bytes = std::filesystem::file_size(state_paths[1]);
     descriptor.versions_bytes = std::filesystem::file_size(state_paths[2]);
+    descriptor.merchant_attributes_bytes = std::filesystem::file_size(state_paths[3]);
+    if (descriptor.merchant_attributes_bytes == 0) {
+      std::filesystem::remove(state_paths[3]);
+    } else {
+      std::filesystem::rename(state_paths[3], directory / import_file::kMerchantAttributesFileName);
+    }
     std::filesystem::rename(state_paths[0], directory / import_file::kRulesFileName);
     std::filesystem::rename(state_paths[1], directory / import_file::kDelistedFileName);
     std::filesystem::rename(state_paths[2], directory / import_file::kVersionsFileName);
@@ -58,9 +64,11 @@ Result<ExportDescriptor> export_shard(const config::ClusterContext& cluster,
   };
   const std::array state_paths = {make_state_path(import_file::kRulesFileName),
                                   make_state_path(import_file::kDelistedFileName),
-                                  make_state_path(import_file::kVersionsFileName)};
+                                  make_state_path(import_file::kVersionsFileName),
+                                  make_state_path(import_file::kMerchantAttributesFileName)};
   const auto create_plan = [&](backup::ManifestPin& pin) {
-    return export_state(client, pin, state_paths[0], state_paths[1], state_paths[2]);
+    return export_state(client, pin,
+                        {state_paths[0], state_paths[1], state_paths[2], state_paths[3]});
   };
   ASSIGN_OR_RETURN(const pb::ExportPlan plan, shared.open_plan(create_plan, state_paths));
   if (options.shard_index > 0) RETURN_IF_ERROR(lock.remove_unfinished_files());
@@ -75,7 +83,8 @@ Result<ExportDescriptor> export_shard(const config::ClusterContext& cluster,
                               .log_position = plan.position(),
                               .time_ms = plan.time_ms(),
                               .shard_index = options.shard_index,
-                              .shard_count = options.shard_count};
+                              .shard_count = options.shard_count,
+                              .schema = plan.schema()};
   ASSIGN_OR_RETURN(descriptor.parts, export_images(plan, *cluster.store, read_records, options));
   RETURN_IF_ERROR(shared.check_current());
   RETURN_IF_ERROR(check_finished_shards(options, plan.position()));

@@ -15,7 +15,8 @@ namespace {
 // The lock file holds the output ID, followed by '1' while the shard publishes and otherwise '0'.
 constexpr std::size_t kOutputIdLength = 16;
 constexpr std::string_view kPartPattern = R"(\d{5,}\.(npy|csv))";
-constexpr std::string_view kStatePattern = R"((visibility|delisted|versions)\.jsonl)";
+constexpr std::string_view kStatePattern =
+    R"((visibility|delisted|versions|merchant_attributes)\.jsonl)";
 
 Status remove_files(const std::vector<Path>& paths) {
   for (const Path& path : paths) {

@@ -7,6 +7,7 @@
 #include "cluster/record/decoding.h"
 #include "cluster/record/versions.h"
 #include "roles/gateway/api_values.h"
+#include "roles/gateway/attribute_json.h"
 #include "tools/import/file/state_files.h"
 
 namespace kestrel::catalog_export {
@@ -130,6 +131,19 @@ Status write_rules(const visibility::RuleSet& rules, const Path& path) {
   return writer.finish_file();
 }
 
+Status write_merchant_attributes(const log_client::LogState& state, const Path& path) {
+  LineWriter writer;
+  RETURN_IF_ERROR(writer.open_file(path));
+  for (const auto& [merchant_id, change] : state.merchant_values->get_entries().list_items()) {
+    http::JsonWriter line;
+    line.begin_object().add_key("merchant_id").add_id(merchant_id);
+    gateway::write_attribute_values(*state.schema, change->values(), line.add_key("set"));
+    if (change->has_version()) line.add_key("version").add_id(change->version());
+    RETURN_IF_ERROR(writer.add_line(line.end_object()));
+  }
+  return writer.finish_file();
+}
+
 Status write_version(pb::VersionKind kind, std::uint64_t id, std::uint64_t version,
                      std::uint64_t age_hours, LineWriter& writer) {
   http::JsonWriter line;
@@ -175,14 +189,12 @@ Status write_record_versions(const pb::Write& write, LineWriter& writer) {
 // whose effect depends on versions that the scan has not seen.
 Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& client,
                                                        backup::ManifestPin& pin,
-                                                       const Path& rules_path,
-                                                       const Path& delisted_path,
-                                                       const Path& versions_path) {
+                                                       const StatePaths& paths) {
   ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kStateReadTimeout)));
   ASSIGN_OR_RETURN(const DelistedScan scan,
-                   scan_delisted_products(client, state.position, delisted_path));
+                   scan_delisted_products(client, state.position, paths.delistings));
   LineWriter versions;
-  RETURN_IF_ERROR(versions.open_file(versions_path));
+  RETURN_IF_ERROR(versions.open_file(paths.versions));
   RETURN_IF_ERROR(write_stored_versions(client, state, versions));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import() ||
@@ -203,9 +215,11 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
                                       apply_record));
   if (has_imported_versions) return std::nullopt;
   RETURN_IF_ERROR(versions.finish_file());
-  RETURN_IF_ERROR(write_rules(*state.rules, rules_path));
-  RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
+  RETURN_IF_ERROR(write_rules(*state.rules, paths.rules));
+  RETURN_IF_ERROR(write_delisted_products(scan, changes, paths.delistings));
+  RETURN_IF_ERROR(write_merchant_attributes(state, paths.merchant_attributes));
   pb::ExportPlan plan;
+  *plan.mutable_schema() = state.schema->get_message();
   plan.set_position(pinned.commit_position());
   // The records of a restored cluster can be ahead of its log's clock.
   plan.set_time_ms(std::max(pinned.log_time_ms(), state.time_ms));
@@ -216,11 +230,9 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
 }  // namespace
 
 Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
-                                    const Path& rules_path, const Path& delisted_path,
-                                    const Path& versions_path) {
+                                    const StatePaths& paths) {
   while (true) {
-    ASSIGN_OR_RETURN(auto plan,
-                     try_export_state(client, pin, rules_path, delisted_path, versions_path));
+    ASSIGN_OR_RETURN(auto plan, try_export_state(client, pin, paths));
     if (plan) return *std::move(plan);
   }
 }

@@ -1,4 +1,4 @@
-// Chooses an export's log position, and writes the rules, delisted products and versions at it.
+// Chooses an export's log position, and writes the state of the catalog at it, apart from images.
 #pragma once
 
 #include "base/file.h"
@@ -7,9 +7,15 @@
 
 namespace kestrel::catalog_export {
 
+struct StatePaths {
+  Path rules;
+  Path delistings;
+  Path versions;
+  Path merchant_attributes;
+};
+
 // Creates `pin`, and returns a plan without state_files. Replaces the files at the paths.
 Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
-                                    const Path& rules_path, const Path& delisted_path,
-                                    const Path& versions_path);
+                                    const StatePaths& paths);
 
 }  // namespace kestrel::catalog_export

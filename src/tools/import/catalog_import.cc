@@ -7,6 +7,7 @@
 #include "cluster/record/versions.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/schema_import.h"
 #include "tools/import/version_conflicts.h"
 
 namespace kestrel::bulk_import {
@@ -132,6 +133,7 @@ class CatalogImport {
     RETURN_IF_ERROR(check_bulk_import());
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
     RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
+    RETURN_IF_ERROR(store_schema(client_, *state_.schema));
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     bool has_checked_moves = false;
     for (pb::Write write : state_.writes) {
@@ -240,7 +242,7 @@ class CatalogImport {
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
       if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&
-          write.change_visibility().changes().empty())
+          write.change_visibility().changes().empty() && !write.has_change_merchant_attributes())
         return {};
       *write.mutable_import_origin() = origin_;
       Status status = append_write(client_, write);

@@ -11,6 +11,7 @@
 
 #include "base/image_row.h"
 #include "base/status.h"
+#include "cluster/attributes/schema.h"
 #include "cluster/proto/record.pb.h"
 
 namespace kestrel::bulk_import {
@@ -42,6 +43,8 @@ struct CatalogState {
   bool keeps_existing_rules = false;
   // Identifies the contents, unless the rows' fingerprint does. Empty without any.
   std::string fingerprint = {};
+  // The values of the writes and rows are encoded with it. See schema_import.h.
+  attributes::SharedSchema schema = std::make_shared<attributes::Schema>();
 };
 
 // Reads one file from its start. Not thread-safe.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -50,6 +51,7 @@ struct Image {
   bool is_delisted;
   Tier tier;
   CategoryId category_id;
+  std::shared_ptr<const pb::AttributeValues> attributes = nullptr;  // Null if none is set.
 };
 
 // What a read, or one tier of a search, has found so far.

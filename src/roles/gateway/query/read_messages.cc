@@ -28,6 +28,10 @@ void write_full_merchants(const std::vector<Image>& hits, pb::SearchOperation& s
   }
 }
 
+std::shared_ptr<const pb::AttributeValues> share_attributes(const pb::AttributeValues& list) {
+  return list.values().empty() ? nullptr : std::make_shared<pb::AttributeValues>(list);
+}
+
 }  // namespace
 
 HalfVector encode_query(const pb::SearchOperation& search) {
@@ -96,11 +100,14 @@ bool append_images(Tier tier, const pb::ReadResponse& response, MergedHits& hits
     images.push_back({hit.image_id, hit.product_id, hit.merchant_id, hit.position,
                       hit.uploaded_at_ms, hit.score, /*is_delisted=*/false, tier,
                       static_cast<CategoryId>(hit.category_id)});
+    if (std::cmp_less(index, response.hit_attributes_size()))
+      images.back().attributes = share_attributes(response.hit_attributes(static_cast<int>(index)));
   }
   for (const pb::Image& image : response.images()) {
     images.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier,
-                      static_cast<CategoryId>(image.category_id())});
+                      static_cast<CategoryId>(image.category_id()),
+                      share_attributes(image.attributes())});
     if (image.vector().size() == sizeof(HalfVector)) {
       std::memcpy(hits.vector.emplace().data(), image.vector().data(), sizeof(HalfVector));
     }

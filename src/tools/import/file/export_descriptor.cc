@@ -4,8 +4,10 @@
 
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
+#include "roles/gateway/attribute_json.h"
 #include "tools/import/file/file_source.h"
 #include "tools/import/file/vector_file.h"
+#include "tools/import/schema_import.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -30,6 +32,9 @@ void read_descriptor(const JsonValue& body, ExportDescriptor& descriptor) {
         {"image_count", kRequired, read_into(part.image_count)},
     });
   };
+  const auto read_attribute = [&](const JsonValue& item) {
+    gateway::read_declaration(item, *descriptor.schema.add_attributes(), /*may_have_tags=*/true);
+  };
   body.read_object({
       {"format_version", kRequired, check_version},
       {"cluster_id", kRequired, [&](auto& value) { descriptor.cluster_id = value.read_string(); }},
@@ -41,6 +46,10 @@ void read_descriptor(const JsonValue& body, ExportDescriptor& descriptor) {
       {"visibility_bytes", kRequired, read_into(descriptor.rules_bytes)},
       {"delisted_bytes", kRequired, read_into(descriptor.delisted_bytes)},
       {"versions_bytes", http::kOptional, read_into(descriptor.versions_bytes)},
+      {"merchant_attributes_bytes", http::kOptional,
+       read_into(descriptor.merchant_attributes_bytes)},
+      {"attributes", http::kOptional,
+       [&](auto& value) { value.read_array(0, SIZE_MAX, read_attribute); }},
       {"parts", kRequired, [&](auto& value) { value.read_array(0, SIZE_MAX, read_part); }},
   });
 }
@@ -69,6 +78,12 @@ Status add_shard_files(const Path& directory, const ExportDescriptor& shard,
       RETURN_IF_ERROR(add_state_file(directory / kVersionsFileName, shard.versions_bytes,
                                      options.version_paths));
     }
+    if (shard.merchant_attributes_bytes > 0) {
+      RETURN_IF_ERROR(add_state_file(directory / kMerchantAttributesFileName,
+                                     shard.merchant_attributes_bytes,
+                                     options.merchant_attribute_paths));
+    }
+    ASSIGN_OR_RETURN(options.schema, bulk_import::merge_schema(options.schema, shard.schema));
   }
   for (const ExportPart& part : shard.parts) {
     options.csv_paths.push_back(directory / (part.name + ".csv"));
@@ -99,6 +114,18 @@ Status write_export_descriptor(const Path& directory, const ExportDescriptor& de
   writer.add_key("visibility_bytes").add_number(descriptor.rules_bytes);
   writer.add_key("delisted_bytes").add_number(descriptor.delisted_bytes);
   writer.add_key("versions_bytes").add_number(descriptor.versions_bytes);
+  // Release 0.4.0 refuses these fields, so an export without attributes omits them.
+  if (!descriptor.schema.attributes().empty()) {
+    writer.add_key("merchant_attributes_bytes").add_number(descriptor.merchant_attributes_bytes);
+    writer.add_key("attributes").begin_array();
+    for (const pb::Attribute& attribute : descriptor.schema.attributes()) {
+      gateway::write_declaration_fields(attribute, writer.begin_object());
+      writer.add_key("tags").begin_array();
+      for (const std::string& tag : attribute.tags()) writer.add_string(tag);
+      writer.end_array().end_object();
+    }
+    writer.end_array();
+  }
   writer.add_key("parts").begin_array();
   for (const ExportPart& part : descriptor.parts) {
     writer.begin_object().add_key("name").add_string(part.name);

@@ -68,6 +68,8 @@ class FileSource final : public bulk_import::RowSource {
     ASSIGN_OR_RETURN(state_files_.delistings, open_input_paths(options_.delisted_paths));
     ASSIGN_OR_RETURN(state_files_.rules, open_input_paths(options_.rules_paths));
     ASSIGN_OR_RETURN(state_files_.versions, open_input_paths(options_.version_paths));
+    ASSIGN_OR_RETURN(state_files_.merchant_attributes,
+                     open_input_paths(options_.merchant_attribute_paths));
     ASSIGN_OR_RETURN(state_, read_catalog_state(state_files_, options_, unknown_fields_));
     signature_ = compute_checksum(state_.fingerprint, signature_);
     for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
@@ -117,8 +119,9 @@ class FileSource final : public bulk_import::RowSource {
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 
   Status check_files_unmodified() const override {
-    for (const auto* files : {&text_files_, &vector_files_, &state_files_.delistings,
-                              &state_files_.rules, &state_files_.versions}) {
+    for (const auto* files :
+         {&text_files_, &vector_files_, &state_files_.delistings, &state_files_.rules,
+          &state_files_.versions, &state_files_.merchant_attributes}) {
       for (const InputPath& input : *files) RETURN_IF_ERROR(check_file_unmodified(input));
     }
     return {};

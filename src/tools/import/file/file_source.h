@@ -18,6 +18,9 @@ struct FileSourceOptions {
   std::vector<std::string> delisted_paths = {};
   std::vector<std::string> version_paths = {};
   bool keeps_existing_rules = false;
+  std::vector<std::string> merchant_attribute_paths = {};
+  // The cluster's, with the declarations and tags of an export.
+  attributes::SharedSchema schema = std::make_shared<attributes::Schema>();
 };
 
 // Reads only the start and the end of each file of rows. An import reads its input twice, so a pipe

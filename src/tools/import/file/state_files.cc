@@ -219,6 +219,24 @@ Result<std::size_t> read_versions(const std::vector<InputPath>& paths,
   return item_count;
 }
 
+// Adds the files' tags to state.schema. Returns the line count.
+Result<std::size_t> read_merchant_attributes(const std::vector<InputPath>& paths,
+                                             bulk_import::CatalogState& state) {
+  gateway::AttributeReader reader(state.schema);
+  std::size_t line_count = 0;
+  for (const InputPath& path : paths) {
+    RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& line) {
+      if (line_count++ % gateway::kMaxItemCount == 0) state.writes.emplace_back();
+      reader.read_change(line, pb::ATTRIBUTE_TARGET_MERCHANT,
+                         *state.writes.back().mutable_change_merchant_attributes()->add_changes());
+    }));
+  }
+  pb::Write extension;
+  *extension.mutable_new_tags() = reader.get_new_tags();
+  ASSIGN_OR_RETURN(state.schema, attributes::extend_schema(state.schema, extension));
+  return line_count;
+}
+
 }  // namespace
 
 Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
@@ -227,6 +245,11 @@ Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
   RETURN_IF_ERROR(check_paths(files.delistings, {}, unknown_fields));
   RETURN_IF_ERROR(check_paths(files.versions, {"agehours"}, unknown_fields));
   bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
+  state.schema = options.schema;
+  ASSIGN_OR_RETURN(const auto attribute_line_count,
+                   read_merchant_attributes(files.merchant_attributes, state));
+  if (attribute_line_count > 0)
+    fmt::print("Read the attributes of {} merchants.\n", attribute_line_count);
   ASSIGN_OR_RETURN(const auto product_count, read_delistings(files.delistings, state.writes));
   ASSIGN_OR_RETURN(const auto merchant_count,
                    read_rules(files.rules, unknown_fields, state.writes));

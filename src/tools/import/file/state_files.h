@@ -1,5 +1,6 @@
-// JSON Lines files of visibility rules and of delisted products. Unknown fields are errors, because
-// an ignored rule would show what it hides. An error names the file, the row and the field.
+// JSON Lines files of visibility rules, delisted products, versions and merchants' attributes.
+// Unknown fields are errors, because an ignored rule would show what it hides. An error names the
+// file, the row and the field.
 #pragma once
 
 #include "tools/import/file/file_source.h"
@@ -15,6 +16,7 @@ struct StateFiles {
   std::vector<InputPath> delistings;
   std::vector<InputPath> rules;
   std::vector<InputPath> versions;
+  std::vector<InputPath> merchant_attributes;
 };
 
 // The lists of several lines of one merchant are combined. A component `mode=` of a rules file's
