@@ -22,6 +22,7 @@ struct Options {
   std::string index_path;
   std::uint64_t corpus_row_count = 0;
   bool is_trained = false;
+  bool has_attributes = false;
   std::vector<std::string> class_names = {"match", "no-match", "planted"};
   std::vector<std::string> method_names = {"hits", "one-step", "two-steps"};
 };
@@ -67,18 +68,43 @@ Result<std::unique_ptr<index::SegmentIndex>> open_index(const Options& options) 
   return hot::HotIndex::load_snapshot(options.index_path, options.dataset.thread_count);
 }
 
+Result<RowAttributes> create_attributes(const Options& options,
+                                        const dataset::DensePartition& partition,
+                                        MeasuredIndex measured) {
+  std::vector<Vector> centers;
+  for (std::uint64_t seed = 0; seed < kRegionCount; ++seed) {
+    ASSIGN_OR_RETURN(const Query query,
+                     make_query("match", seed, partition, options.corpus_row_count, measured));
+    centers.push_back(query.vector);
+  }
+  ASSIGN_OR_RETURN(RowAttributes attributes,
+                   RowAttributes::create(*measured.index, options.tier == "cold", centers,
+                                         partition.get_corpus(), options.dataset.thread_count));
+  const double product_count = attributes.product_count;
+  fmt::print(R"({{"products": {}, "runs_per_product": {:.2f}, "bytes_per_product": {:.2f}}})"
+             "\n",
+             product_count, attributes.store->get_run_count() / product_count,
+             attributes.store->get_memory_bytes() / product_count);
+  return attributes;
+}
+
 Status run_benchmark(const Options& options) {
   const auto start_time = Clock::now();
   ASSIGN_OR_RETURN(const auto index, open_index(options));
   fmt::print("{{\"load_seconds\": {:.2f}}}\n",
              std::chrono::duration<double>(Clock::now() - start_time).count());
-  const MeasuredIndex measured{
-      index.get(), options.tier == "cold" ? cold::search_segments : hot::search_indexes};
+  MeasuredIndex measured{index.get(),
+                         options.tier == "cold" ? cold::search_segments : hot::search_indexes};
   ASSIGN_OR_RETURN(const auto partition, dataset::DensePartition::create(
                                              options.corpus_row_count, options.dataset,
                                              options.is_trained ? synthetic::Corpus::kTrained
                                                                 : synthetic::Corpus::kReference));
   const std::size_t thread_count = options.dataset.thread_count;
+  std::optional<RowAttributes> attributes;
+  if (options.has_attributes) {
+    ASSIGN_OR_RETURN(attributes, create_attributes(options, partition, measured));
+    measured.attributes = &*attributes;
+  }
   for (const std::string& class_name : options.class_names) {
     std::vector<Case> cases(options.dataset.query_count);
     RETURN_IF_ERROR(run_parallel_tasks(thread_count, cases.size(), [&](auto index) -> Status {
@@ -108,6 +134,7 @@ int main(int argc, char** argv) {
       ->required()
       ->check(CLI::PositiveNumber);
   app.add_flag("--trained", options.is_trained, "For a dense-trained data set");
+  app.add_flag("--attributes", options.has_attributes, "See row_attributes.h");
   app.add_option("--rows", options.dataset.row_count, "As in the build of the index")
       ->required()
       ->check(CLI::PositiveNumber);

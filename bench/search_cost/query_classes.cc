@@ -111,6 +111,7 @@ Result<Answer> search_index(MeasuredIndex measured, const Query& query, Method m
   index::WorkBudget budget;
   index::HitCollector hits(query.limit, /*group_by_product=*/true);
   index::SearchTarget target{.index = measured.index};
+  if (measured.attributes != nullptr) target.attributes = measured.attributes->store.get();
   Answer answer;
   const auto run_search = [&](SearchGoal goal) {
     const index::SearchStatistics statistics =
@@ -120,6 +121,7 @@ Result<Answer> search_index(MeasuredIndex measured, const Query& query, Method m
                                  .visibility = &visibility,
                                  .merchant_ids = query.merchant_ids,
                                  .excluded_product_ids = query.excluded_product_ids,
+                                 .conditions = query.conditions,
                                  .is_exhaustive = method == Method::kExhaustive,
                                  .budget = &budget},
                                 {&target, 1}, hits);
@@ -143,6 +145,8 @@ Result<Query> make_query(std::string_view class_name, std::uint64_t seed,
                          MeasuredIndex measured) {
   QueryGenerator generator(seed, partition, corpus_row_count);
   Query query{.vector = generator.draw_photo(/*is_stored=*/class_name != "no-match").second};
+  if (measured.attributes != nullptr)
+    query.conditions = measured.attributes->make_conditions(class_name, query.vector);
   if (class_name == "planted") {
     ASSIGN_OR_RETURN(query.vector, generator.draw_planted_photo(measured));
   } else if (class_name == "tenth-visible") {
@@ -153,7 +157,7 @@ Result<Query> make_query(std::string_view class_name, std::uint64_t seed,
     query.limit = 100;
   } else if (class_name == "random") {
     query.vector = generator.draw_random_vector();
-  } else if (class_name != "match" && class_name != "no-match") {
+  } else if (class_name != "match" && class_name != "no-match" && query.conditions.empty()) {
     return make_error(StatusCode::kInvalidArgument, "unknown class_name='{}'", class_name);
   }
   return query;

@@ -6,12 +6,14 @@
 #include "dataset/ground_truth.h"
 #include "dataset/reference.h"
 #include "index/common/segment_index.h"
+#include "search_cost/row_attributes.h"
 
 namespace kestrel::search_cost {
 
 struct MeasuredIndex {
   const index::SegmentIndex* index;
   index::SearchFunction search_indexes;
+  const RowAttributes* attributes = nullptr;
 };
 
 struct Query {
@@ -20,6 +22,7 @@ struct Query {
   double visible_share = 1;
   std::vector<MerchantId> merchant_ids;
   std::vector<ProductId> excluded_product_ids;
+  std::vector<columns::Condition> conditions;
 };
 
 struct Answer {
@@ -50,6 +53,7 @@ Result<Answer> search_index(MeasuredIndex measured, const Query& query, Method m
 // - "tenth-visible", "merchants" and "limit-100": "match" for a buyer who sees a tenth of the
 //   merchants, with 1 to 20 named merchants, or with that limit.
 // - "random": a uniformly distributed unit vector.
+// - With measured.attributes, the names of RowAttributes::make_conditions: "match" with a filter.
 // `measured` holds the rows of `partition`. The result depends only on the arguments.
 Result<Query> make_query(std::string_view class_name, std::uint64_t seed,
                          const dataset::DensePartition& partition, std::uint64_t corpus_row_count,
