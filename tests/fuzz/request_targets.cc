@@ -130,7 +130,8 @@ bool import_files(const std::map<Path, std::string_view>& contents) {
     write_input_file(paths.emplace_back(directory.get_path() / name), bytes);
   }
   const auto source = import_file::open_file_source(options);
-  const auto check_rows = [](bulk_import::RowLocation, std::span<const ImageRow> rows) {
+  const auto check_rows = [](bulk_import::RowLocation, std::span<const ImageRow> rows,
+                             const AttributeTable&) {
     for (const ImageRow& row : rows) check_unit_length(view_array_bytes(row.vector));
     return Status();
   };

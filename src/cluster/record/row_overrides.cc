@@ -31,6 +31,7 @@ RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId
                            std::vector<MerchantId> merchant_ids, LogPosition start_position)
     : images_(std::move(image_ids)),
       products_(std::move(product_ids)),
+      changed_products_(products_),
       merchants_(std::move(merchant_ids)),
       start_position_(start_position) {}
 
@@ -38,6 +39,10 @@ void RowOverrides::add_write(const pb::Write& write, TimeMs time_ms) {
   if (write.has_import_origin() && write.import_origin().start_position() < start_position_) return;
   // The finished_scan overrides the merchant's rows, and no row of another merchant.
   if (write.has_scan_page()) return;
+  for (const pb::AttributeChange& change : write.change_product_attributes().changes()) {
+    const ProductId id = change.id();
+    changed_products_.set_flags({&id, 1}, true);
+  }
   if (write.has_delete_merchants() || (write.has_delete_images() && !write.versions().empty())) {
     const pb::IdList& list =
         write.has_delete_images() ? write.delete_images() : write.delete_merchants();
@@ -94,6 +99,9 @@ pb::Write extract_row_overrides(const pb::Write& write) {
   if (write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants()) {
     extract = write;
     extract.clear_versions();
+  } else if (write.has_change_product_attributes()) {
+    for (const pb::AttributeChange& change : write.change_product_attributes().changes())
+      extract.mutable_change_product_attributes()->add_changes()->set_id(change.id());
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *extract.mutable_upload_images();
     *upload.mutable_image_ids() = write.upload_images().image_ids();

@@ -48,6 +48,10 @@ class RowOverrides {
   bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
                 const ProductVersion& stored = {}, TimeMs time_ms = 0) const;
   bool contains_image(ImageId image_id, std::uint64_t version = 0) const;
+  // Such a change does not remove the product's rows, but overrides some of their values.
+  bool has_attribute_change(ProductId product_id) const {
+    return changed_products_.get_flag(product_id);
+  }
   bool is_imported_product(ProductId product_id) const { return products_.contains(product_id); }
 
  private:
@@ -62,6 +66,7 @@ class RowOverrides {
 
   IdFlags images_;
   IdFlags products_;
+  IdFlags changed_products_;
   // The highest version, for the images with a versioned deletion.
   absl::flat_hash_map<ImageId, std::uint64_t> image_deletion_versions_;
   IdFlags merchants_;  // Only the IDs are used.

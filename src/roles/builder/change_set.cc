@@ -4,7 +4,7 @@
 
 namespace kestrel::builder {
 
-ChangeSet::ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image)
+ChangeSet::ChangeSet(const pb::Manifest& manifest, IdFilter selects_image, IdFilter selects_product)
     : import_after_position_(manifest.has_pending_import()
                                  ? manifest.pending_import().first_position() - 1
                                  : manifest.earlier_uploads().last_position()),
@@ -12,7 +12,8 @@ ChangeSet::ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image)
                                         manifest.pending_import().last_position())),
       import_start_position_(manifest.has_import_start_position() ? manifest.import_start_position()
                                                                   : import_through_position_),
-      selects_image_(std::move(selects_image)) {}
+      selects_image_(std::move(selects_image)),
+      selects_product_(std::move(selects_product)) {}
 
 void ChangeSet::add_record(const pb::Record& record) {
   for (const auto& [change, ids] : record::list_row_changes(record.write())) {

@@ -8,8 +8,8 @@
 
 #include "base/image_row.h"
 #include "cluster/delta/hot_delta.h"
+#include "cluster/record/attribute_changes.h"
 #include "cluster/record/decoding.h"
-#include "roles/builder/attribute_changes.h"
 
 namespace kestrel::builder {
 
@@ -25,11 +25,12 @@ struct ChangeRun {
 
 class ChangeSet {
  public:
-  using ImageFilter = std::function<bool(ImageId)>;
+  using IdFilter = std::function<bool(std::uint64_t)>;
 
   // `manifest` describes an import of an earlier release, whose rows follow writes that mask them.
-  // With `selects_image`, the set is smaller, and valid only for the rows of those image IDs.
-  explicit ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image = nullptr);
+  // With either filter, the set is smaller, and valid only for the rows with the selected IDs.
+  explicit ChangeSet(const pb::Manifest& manifest, IdFilter selects_image = nullptr,
+                     IdFilter selects_product = nullptr);
 
   // These four require log order.
   void add_record(const pb::Record& record);
@@ -37,7 +38,8 @@ class ChangeSet {
   // A delta omits the changes that matched no row, so its listing changes spare the later rows.
   void add_matched_change(const delta::Change& change);
   void add_attribute_change(ProductId product_id, LogPosition position, AttributeSpan words) {
-    attribute_changes_.add_change(product_id, position, words);
+    if (!selects_product_ || selects_product_(product_id))
+      attribute_changes_.add_change(product_id, position, words);
   }
   std::size_t get_entry_count() const;
   void clear();
@@ -77,14 +79,15 @@ class ChangeSet {
   LogPosition import_after_position_;
   LogPosition import_through_position_;
   LogPosition import_start_position_;
-  ImageFilter selects_image_;
+  IdFilter selects_image_;
+  IdFilter selects_product_;
   Masks image_masks_;
   Masks product_masks_;
   Masks merchant_masks_;
   absl::flat_hash_map<MerchantId, std::vector<PartialMask>> partial_merchant_masks_;
   std::size_t kept_product_count_ = 0;  // Of partial_merchant_masks_.
   absl::flat_hash_map<ProductId, ListingState> listing_states_;
-  AttributeChanges attribute_changes_;
+  record::AttributeChangeSet attribute_changes_;
 };
 
 }  // namespace kestrel::builder

@@ -14,6 +14,7 @@ struct ImportArguments {
   std::string config_path;
   std::string synthetic_range;
   std::vector<std::string> export_directories;
+  std::vector<std::pair<std::string, std::string>> assumed_attributes;  // Names and types.
   double span_days = 600;
   synthetic::Corpus corpus = synthetic::Corpus::kReference;
   std::string shard = "0/1";
@@ -24,10 +25,28 @@ struct ImportArguments {
   bool sends_uploads = false;
 };
 
-// Without a cluster, only an export declares attributes.
+Result<attributes::SharedSchema> assume_attributes(const ImportArguments& arguments) {
+  pb::AttributeSchema declarations;
+  for (const auto& [name, type_name] : arguments.assumed_attributes) {
+    pb::Attribute& declaration = *declarations.add_attributes();
+    declaration.set_name(name);
+    for (const pb::AttributeType type :
+         {pb::ATTRIBUTE_TYPE_INTEGER, pb::ATTRIBUTE_TYPE_BOOLEAN, pb::ATTRIBUTE_TYPE_TAGS}) {
+      if (attributes::get_type_name(type) == type_name) declaration.set_type(type);
+    }
+    if (declaration.type() != pb::ATTRIBUTE_TYPE_UNSPECIFIED) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "--attribute {}: the type is {}, expected integer, boolean or tags", name,
+                      type_name);
+  }
+  return bulk_import::merge_schema(arguments.files.schema, declarations);
+}
+
+// Without a cluster, only --attribute and an export declare attributes.
 Result<std::unique_ptr<bulk_import::RowSource>> open_source(
     const ImportArguments& arguments, const config::ClusterContext* cluster = nullptr) {
   import_file::FileSourceOptions files = arguments.files;
+  ASSIGN_OR_RETURN(files.schema, assume_attributes(arguments));
   if (cluster != nullptr && arguments.synthetic_range.empty()) {
     log_client::LogClient client(*cluster);
     ASSIGN_OR_RETURN(files.schema, bulk_import::fetch_schema(client));
@@ -73,6 +92,11 @@ void add_import_command(CLI::App& app) {
   add_import_file_options(*command, *source, arguments->files);
   command->add_flag("--dry-run", arguments->is_dry_run, "Only check the input; needs no cluster")
       ->excludes(source->get_option("--abort"));
+  command
+      ->add_option("--attribute", arguments->assumed_attributes,
+                   "Check as if this attribute of products were declared")
+      ->type_name("NAME TYPE")
+      ->needs("--dry-run");
   command
       ->add_flag("--as-uploads", arguments->sends_uploads,
                  "Upload the rows with the current time, except those that clients have written")

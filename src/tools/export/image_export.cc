@@ -102,6 +102,35 @@ std::uint64_t count_mask_positions(const pb::ExportPlan& plan, LogPosition after
   return plan.position() - after_position - (imported_through - imported_after);
 }
 
+// Each pass takes one share of the image IDs and one of the product IDs.
+struct PassCounts {
+  std::uint64_t image_share_count = 1;
+  std::uint64_t product_share_count = 1;
+};
+
+Result<PassCounts> count_passes(const pb::ExportPlan& plan, LogPosition after_position,
+                                const bulk_import::RecordReader& read_records,
+                                std::uint64_t max_mask_count) {
+  // A changed value takes the memory of this many masks. Masks and values then get half each.
+  constexpr std::uint64_t kMasksPerValue = 3;
+  std::uint64_t change_count = 0;
+  std::uint64_t value_count = 0;
+  if (plan.schema().attributes_size() > 0) {
+    RETURN_IF_ERROR(read_records(
+        {after_position, plan.position(), /*with_vectors=*/false}, [&](const pb::Record& record) {
+          for (const auto& change : record.write().change_product_attributes().changes()) {
+            ++change_count;
+            value_count += change.values_size();
+          }
+          return Status();
+        }));
+  }
+  const std::uint64_t position_count = count_mask_positions(plan, after_position);
+  const std::uint64_t limit = value_count == 0 ? max_mask_count : (max_mask_count + 1) / 2;
+  return PassCounts{(position_count - std::min(position_count, change_count)) / limit + 1,
+                    value_count * kMasksPerValue / limit + 1};
+}
+
 class ImageExport {
  public:
   ImageExport(const pb::ExportPlan& plan, store::ObjectStore& store,
@@ -110,17 +139,18 @@ class ImageExport {
         store_(store),
         read_records_(read_records),
         options_(options),
+        columns_(plan.schema()),
         input_(list_sources(plan)),
-        parts_(select_parts(input_.sources, options)),
-        pass_count_(count_mask_positions(plan, input_.reflected_position) /
-                        options.max_masks_per_pass +
-                    1) {}
+        parts_(select_parts(input_.sources, options)) {}
 
-  Result<std::vector<import_file::ExportPart>> write_parts() const {
-    std::vector<import_file::ExportPart> outputs(pass_count_ * parts_.size());
+  Result<std::vector<import_file::ExportPart>> write_parts() {
+    ASSIGN_OR_RETURN(passes_, count_passes(plan_, input_.reflected_position, read_records_,
+                                           options_.max_masks_per_pass));
+    const std::uint64_t pass_count = passes_.image_share_count * passes_.product_share_count;
+    std::vector<import_file::ExportPart> outputs(pass_count * parts_.size());
     if (outputs.empty()) return outputs;
     bulk_import::ProgressPrinter progress("Writing files", 0, outputs.size());
-    for (std::uint64_t pass = 0; pass < pass_count_; ++pass) {
+    for (std::uint64_t pass = 0; pass < pass_count; ++pass) {
       ASSIGN_OR_RETURN(const builder::ChangeSet changes, read_changes(pass));
       const auto write_output = [&](std::size_t part_index) -> Status {
         const std::size_t output_index = pass * parts_.size() + part_index;
@@ -138,13 +168,19 @@ class ImageExport {
   }
 
  private:
-  bool is_in_pass(std::uint64_t pass, ImageId image_id) const {
-    return pass_count_ == 1 || mix_bits(image_id) % pass_count_ == pass;
+  bool has_image(std::uint64_t pass, ImageId image_id) const {
+    const std::uint64_t count = passes_.image_share_count;
+    return count == 1 || mix_bits(image_id) % count == pass % count;
+  }
+  bool has_product(std::uint64_t pass, ProductId product_id) const {
+    const std::uint64_t count = passes_.product_share_count;
+    return count == 1 || mix_bits(~product_id) % count == pass / passes_.image_share_count;
   }
 
   Result<builder::ChangeSet> read_changes(std::uint64_t pass) const {
     builder::ChangeSet changes(plan_.manifest(),
-                               std::bind_front(&ImageExport::is_in_pass, this, pass));
+                               std::bind_front(&ImageExport::has_image, this, pass),
+                               std::bind_front(&ImageExport::has_product, this, pass));
     RETURN_IF_ERROR(read_records_({.after_position = input_.reflected_position,
                                    .through_position = plan_.position(),
                                    .with_vectors = false},
@@ -180,15 +216,15 @@ class ImageExport {
   Result<std::uint64_t> write_part(std::span<const RowSource> sources, std::uint64_t pass,
                                    const builder::ChangeSet& changes,
                                    const std::string& name) const {
-    PartWriter writer(options_.output_directory / name);
+    PartWriter writer(options_.output_directory / name, columns_);
     for (const RowSource& source : sources) {
       ASSIGN_OR_RETURN(RowBatch batch, read_rows(source));
       std::erase_if(batch.rows, [&](const ImageRow& row) {
         return row.position <= source.after_position || row.position > source.through_position ||
-               !is_in_pass(pass, row.image_id);
+               !has_image(pass, row.image_id) || !has_product(pass, row.product_id);
       });
       changes.apply_to_rows(batch.rows, batch.attributes);
-      RETURN_IF_ERROR(writer.add_rows(batch.rows));
+      RETURN_IF_ERROR(writer.add_rows(batch));
     }
     return writer.finish_files();
   }
@@ -197,9 +233,10 @@ class ImageExport {
   store::ObjectStore& store_;
   const bulk_import::RecordReader& read_records_;
   const ExportOptions& options_;
+  const AttributeColumns columns_;
   const ExportInput input_;
   const std::vector<std::span<const RowSource>> parts_;  // Borrow from input_.
-  const std::uint64_t pass_count_;
+  PassCounts passes_;
 };
 
 }  // namespace

@@ -13,7 +13,7 @@ struct ExportOptions {
   std::uint64_t shard_count = 1;
   std::size_t thread_count = 1;
   // Bounds memory at about 1.7 GB. If the row files lag the log by more positions, the export makes
-  // several passes over them, each for a share of the image IDs.
+  // several passes over them, each for a share of the IDs.
   std::uint64_t max_masks_per_pass = 56'000'000;
   // Names the export that a shard joins or starts. Empty: the order of the shards decides.
   std::string export_name;

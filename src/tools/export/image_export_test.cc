@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <map>
 
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
@@ -61,8 +62,10 @@ class ImageExportTest : public testing::Test {
     for (const import_file::ExportPart& part : *parts) {
       std::ifstream csv(make_temporary_path(directory.get_path() / (part.name + ".csv")));
       std::string line;
-      for (std::getline(csv, line); std::getline(csv, line);)
+      for (std::getline(csv, line); std::getline(csv, line);) {
         image_ids.push_back(std::stoull(line));
+        last_cells[image_ids.back()] = line.substr(line.rfind(',') + 1);
+      }
     }
   }
 
@@ -71,6 +74,7 @@ class ImageExportTest : public testing::Test {
       store::open_object_store({.url = directory.get_path()}).value();
   pb::ExportPlan plan;
   std::vector<pb::Record> records;
+  std::map<ImageId, std::string> last_cells;
 };
 
 TEST_F(ImageExportTest, EveryUndeletedImageIsWrittenOnceWithAnyShardAndPassCount) {
@@ -95,6 +99,26 @@ TEST_F(ImageExportTest, EveryUndeletedImageIsWrittenOnceWithAnyShardAndPassCount
       std::ranges::sort(image_ids);
       EXPECT_EQ(image_ids, expected_ids) << max_masks_per_pass << ' ' << shard_count;
     }
+  }
+}
+
+TEST_F(ImageExportTest, EveryImageHasItsLastValueWithAnyPassCount) {
+  plan.mutable_schema()->add_attributes()->set_name("price");
+  pb::Write write;
+  for (ProductId id = 0; id < 300; ++id) {
+    pb::AttributeChange& change = *write.mutable_change_product_attributes()->add_changes();
+    change.set_id(id % 200);
+    change.add_values()->set_integer(-static_cast<int>(id));
+  }
+  add_record(write, 300);
+  add_record(make_upload_write(1000, 250), 250);
+  for (const std::uint64_t max_masks_per_pass : {10'000, 400}) {
+    std::vector<ImageId> image_ids;
+    export_shard({.max_masks_per_pass = max_masks_per_pass}, image_ids);
+    EXPECT_EQ(image_ids.size(), 450);
+    for (int id = 0; id < 200; ++id)
+      EXPECT_EQ(last_cells.at(id), std::to_string(id < 100 ? -200 - id : -id));
+    EXPECT_EQ(std::exchange(last_cells, {}).at(1000), "");
   }
 }
 

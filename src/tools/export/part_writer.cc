@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kBufferBytes = 4 << 20;
 constexpr std::size_t kMaxCsvRowBytes = 128;
 constexpr std::size_t kNpyHeaderBytes = 128;
-constexpr std::string_view kCsvHeader = "image_id,product_id,merchant_id,category_id,uploaded_at\n";
+constexpr std::string_view kCsvHeader = "image_id,product_id,merchant_id,category_id,uploaded_at";
 
 // Format version 1.0. The size does not depend on `row_count`, so it can be rewritten in place.
 std::string make_npy_header(std::uint64_t row_count) {
@@ -31,7 +31,7 @@ void append_csv_row(const ImageRow& row, std::string& text) {
   std::array<char, kMaxCsvRowBytes> line;
   text.append(line.data(),
               fmt::format_to(line.data(),
-                             FMT_COMPILE("{},{},{},{},{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z\n"),
+                             FMT_COMPILE("{},{},{},{},{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z"),
                              row.image_id, row.product_id, row.merchant_id, row.category_id,
                              time.year(), time.month(), time.day(), time.hour(), time.minute(),
                              time.second(), row.uploaded_at_ms % 1000));
@@ -56,17 +56,20 @@ Path make_temporary_path(const Path& path) {
          fmt::format("{}.{}{}", kRunId, path.filename().string(), kTemporaryFileSuffix);
 }
 
-Status PartWriter::add_rows(std::span<const ImageRow> rows) {
+Status PartWriter::add_rows(const RowBatch& batch) {
+  const std::vector<ImageRow>& rows = batch.rows;
   if (row_count_ == 0 && !rows.empty()) {
     ASSIGN_OR_RETURN(vector_file_, create_file(stem_, ".npy"));
     ASSIGN_OR_RETURN(csv_file_, create_file(stem_, ".csv"));
     vector_offset_ = kNpyHeaderBytes;
-    csv_buffer_ = kCsvHeader;
+    csv_buffer_ = fmt::format("{}{}\n", kCsvHeader, columns_.get_header());
   }
   row_count_ += rows.size();
   for (const ImageRow& row : rows) {
     vector_buffer_ += view_array_bytes(row.vector);
     append_csv_row(row, csv_buffer_);
+    columns_.append_cells(batch.attributes.get_values(row), csv_buffer_);
+    csv_buffer_ += '\n';
     if (vector_buffer_.size() >= kBufferBytes) RETURN_IF_ERROR(write_buffers());
   }
   return {};

@@ -4,7 +4,8 @@
 #include <span>
 
 #include "base/file.h"
-#include "base/image_row.h"
+#include "base/row_batch.h"
+#include "tools/export/attribute_columns.h"
 
 namespace kestrel::catalog_export {
 
@@ -15,9 +16,11 @@ Path make_temporary_path(const Path& path);
 class PartWriter {
  public:
   // `stem` is the files' path without its extension. A part without rows creates no file.
-  explicit PartWriter(Path stem) : stem_(std::move(stem)) {}
+  // Borrows `columns`.
+  PartWriter(Path stem, const AttributeColumns& columns)
+      : stem_(std::move(stem)), columns_(columns) {}
 
-  Status add_rows(std::span<const ImageRow> rows);
+  Status add_rows(const RowBatch& batch);
   // Makes the files durable, and returns their row count.
   Result<std::uint64_t> finish_files();
 
@@ -25,6 +28,7 @@ class PartWriter {
   Status write_buffers();
 
   const Path stem_;
+  const AttributeColumns& columns_;
   File vector_file_;
   File csv_file_;
   std::string vector_buffer_;

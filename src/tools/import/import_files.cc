@@ -1,5 +1,6 @@
 #include "tools/import/import_files.h"
 
+#include "base/mutex.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
@@ -21,6 +22,7 @@ struct Batch {
   std::unique_ptr<ImageRow[]> storage;
   std::span<ImageRow> rows;
   PerTier<std::vector<std::uint64_t>> section_ids;
+  AttributeTable attributes;
 };
 
 class ImportFileWriter {
@@ -106,10 +108,17 @@ class ImportFileWriter {
     pb::ImportTaskResult result;
     for (std::size_t index = begin; index < end; ++index) {
       Batch batch(reader.get_batch_size(index));
-      ASSIGN_OR_RETURN(const std::uint64_t input_checksum,
-                       reader.read_batch(index, [&](std::size_t first_index, auto rows) {
-                         add_rows(first_index, rows, batch);
-                       }));
+      Mutex table_mutex;
+      const auto add_block = [&](std::size_t first_index, std::span<const ImageRow> rows,
+                                 const AttributeTable& attributes) {
+        add_rows(first_index, rows, batch);
+        if (attributes.get_size() == 0) return;
+        const MutexLock lock(table_mutex);
+        for (std::size_t row_index = first_index; const ImageRow& row : rows)
+          batch.rows[row_index++].attribute_id =
+              batch.attributes.add_values(attributes.get_values(row));
+      };
+      ASSIGN_OR_RETURN(const std::uint64_t input_checksum, reader.read_batch(index, add_block));
       result.set_input_checksum(result.input_checksum() + input_checksum);
       RETURN_IF_ERROR(uploads.wait_for_uploads(max_upload_count - 1));
       uploads.start_upload([&, index, batch = std::move(batch)]() mutable {
@@ -162,7 +171,8 @@ class ImportFileWriter {
     for (const Tier tier : kTiers) {
       const std::string& key = file_keys_[tier][batch_index];
       if (key.empty()) continue;
-      const std::string bytes = row_file::encode_row_file(batch.rows, batch.section_ids[tier]);
+      const std::string bytes =
+          row_file::encode_row_file(batch.rows, batch.section_ids[tier], batch.attributes);
       checksums[tier] = row_file::get_file_checksum(bytes);
       RETURN_IF_ERROR(claim_file(key, checksums[tier]));
       RETURN_IF_ERROR(context_.store.put_object(key, bytes));

@@ -53,7 +53,7 @@ class MemorySource final : public RowSource {
     Result<RowBlock> read_block(std::size_t max_row_count) override {
       const auto block = rows_.first(std::min({max_row_count, rows_.size(), std::size_t{100}}));
       rows_ = rows_.subspan(block.size());
-      return RowBlock{block.size(), [block](std::span<ImageRow> output) {
+      return RowBlock{block.size(), [block](std::span<ImageRow> output, AttributeTable&) {
                         std::ranges::copy(block, output.begin());
                         return Status();
                       }};

@@ -15,6 +15,7 @@
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/import_admission.h"
 #include "tools/import/hot_row_size.h"
+#include "tools/import/row_tags.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -161,11 +162,10 @@ index::KeyCounts estimate_key_counts(const InputScan& scan, std::span<const Imag
 
 // Measures the size of a hot row if the limits depend on it. Sets the plan's hot_bytes_per_row.
 Result<planner::ImportLimits> compute_limits(const ImportContext& context, const InputScan& scan,
-                                             const DistinctRows& rows, index::KeyCounts key_counts,
+                                             const DistinctRows& rows,
+                                             const planner::ImportKeys& keys,
                                              const pb::Manifest& manifest, pb::ImportPlan& plan) {
   const std::uint64_t hot_row_count = rows.row_count - rows.aged_row_count;
-  const planner::ImportKeys keys{
-      key_counts, {context.options.hot_partition_count, context.options.cold_partition_count}};
   planner::ImportLimits limits = planner::compute_import_limits(
       manifest, rows.row_count, hot_row_count, index::kResidentBytesPerRow[Tier::kHot], keys);
   if (hot_row_count > limits.max_hot_row_count ||
@@ -308,9 +308,17 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
     plan.mutable_overlap()->set_last_imported_time_ms(prepared.last_time_ms);
   }
   ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
+  planner::ImportKeys keys{
+      estimate_key_counts(scan, sample),
+      {context.options.hot_partition_count, context.options.cold_partition_count}};
+  if (std::ranges::any_of(sample, &ImageRow::attribute_id)) {
+    ASSIGN_OR_RETURN(const std::vector<ImageRow> product_sample,
+                     read_product_sample(context, scan));
+    keys.attribute_bytes_per_row =
+        estimate_attribute_bytes(context.source.get_catalog_state().schema, scan, product_sample);
+  }
   ASSIGN_OR_RETURN(const planner::ImportLimits limits,
-                   compute_limits(context, scan, rows, estimate_key_counts(scan, sample),
-                                  cluster.manifest, plan));
+                   compute_limits(context, scan, rows, keys, cluster.manifest, plan));
   const LogPosition last_position = cluster.manifest.reserved_position_count();
   std::uint64_t hot_count = std::min(
       {rows.row_count - rows.aged_row_count,

@@ -18,6 +18,7 @@
 #include "tools/import/local_workspace.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/row_tags.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -37,6 +38,7 @@ Result<CheckedInput> check_input(const ImportContext& context,
                                  const DeduplicationOptions& options) {
   CheckedInput input;
   ASSIGN_OR_RETURN(input.scan, scan_input(context));
+  RETURN_IF_ERROR(check_row_tags(context.source, input.scan));
   ASSIGN_OR_RETURN(input.rows, deduplicate_rows(context, input.scan, options));
   if (!input.scan.ignored_fields.empty()) {
     fmt::print(stderr, "Ignored fields: {}\n", fmt::join(input.scan.ignored_fields, ", "));
@@ -48,11 +50,12 @@ Result<CheckedInput> check_input(const ImportContext& context,
 InputReader make_input_reader(const ImportContext& context, const InputScan& scan) {
   return [&](const auto& visit) {
     ParallelReader reader(context.source, context.start_time_ms, context.options.thread_count);
-    return reader.read_slices(scan.make_slices(0, scan.get_row_count()),
-                              [&](RowLocation, std::span<const ImageRow> rows) {
-                                visit(rows);
-                                return Status();
-                              });
+    return reader.read_slices(
+        scan.make_slices(0, scan.get_row_count()),
+        [&](RowLocation, std::span<const ImageRow> rows, const AttributeTable&) {
+          visit(rows);
+          return Status();
+        });
   };
 }
 
@@ -281,6 +284,7 @@ class Importer {
     };
     RETURN_IF_ERROR(
         run_stage(context, {fmt::format("state{}", job_id), "Staging", 1, stage_state}).status());
+    RETURN_IF_ERROR(store_row_tags(client_, source_, input.scan));
     ASSIGN_OR_RETURN(const pb::ImportPlan plan,
                      write_import_files(context, input.scan, input.rows, state.manifest()));
     const auto set_plan = [&](pb::Manifest& next) {
@@ -475,6 +479,7 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
        .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0,
        .source_checksum = input.scan.compute_source_checksum(),
        .read_input = make_input_reader(workspace->get_context(), input.scan)}));
+  RETURN_IF_ERROR(store_row_tags(client, source, input.scan));
   ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
                                                           input.scan, input.rows, options, start));
   RETURN_IF_ERROR(wait_for_hot_replicas(client));

@@ -13,8 +13,10 @@ constexpr std::size_t kSampleRowCount = 1 << 20;
 constexpr std::size_t kMinTaskSampleRowCount = 1 << 13;
 constexpr std::size_t kRowsPerProductSampleRow = 8;
 
-std::uint64_t compute_row_checksum(const ImageRow& row) {
-  return compute_checksum(view_object_bytes(row));
+// The position stands for the row's attributes.
+std::uint64_t compute_row_checksum(ImageRow row, std::uint64_t seed = 0) {
+  row.attribute_id = 0;
+  return compute_checksum(view_object_bytes(row), seed);
 }
 
 // Keeps the rows with the lowest priorities, so the result is independent of their order. A kept
@@ -88,6 +90,7 @@ class ScanTask {
     for (const std::string& name : context_.source.list_ignored_fields()) {
       result_.add_ignored_fields(name);
     }
+    *result_.mutable_new_tags() = context_.source.list_new_tags();
     return std::move(result_);
   }
 
@@ -99,7 +102,8 @@ class ScanTask {
     return writer.finish_objects();
   }
 
-  Status add_rows(RowLocation first_location, std::span<const ImageRow> rows) {
+  Status add_rows(RowLocation first_location, std::span<const ImageRow> rows,
+                  const AttributeTable& /*attributes*/) {
     std::vector<ImageKey> keys;
     keys.reserve(rows.size());
     std::uint64_t row_checksum = 0;
@@ -220,6 +224,7 @@ Result<InputScan> scan_input(const ImportContext& context) {
     scan.input_checksum += result.input_checksum();
     merchant_ids.insert(result.merchant_ids().begin(), result.merchant_ids().end());
     ignored_fields.insert(result.ignored_fields().begin(), result.ignored_fields().end());
+    if (!result.new_tags().attributes().empty()) scan.new_tags.push_back(result.new_tags());
     scan.samples.MergeFrom(result.samples());
     scan.sample_priority_limit =
         std::min(scan.sample_priority_limit, result.sample_priority_limit());
@@ -251,10 +256,11 @@ Result<std::string> compute_fingerprint(const RowSource& source, std::size_t thr
   for (std::size_t index = 0; index < slices.size(); ++index) slices[index].file_index = index;
   std::atomic<std::uint64_t> row_count = 0;
   std::atomic<std::uint64_t> row_checksum = 0;
-  const auto add_rows = [&](RowLocation, std::span<const ImageRow> rows) {
+  const auto add_rows = [&](RowLocation, std::span<const ImageRow> rows, const AttributeTable&) {
     row_count += rows.size();
-    row_checksum += std::transform_reduce(rows.begin(), rows.end(), std::uint64_t{0}, std::plus(),
-                                          compute_row_checksum);
+    std::uint64_t sum = 0;
+    for (const ImageRow& row : rows) sum += compute_row_checksum(row);
+    row_checksum += sum;
     return Status();
   };
   RETURN_IF_ERROR(ParallelReader(source, 0, thread_count).read_slices(slices, add_rows));
@@ -268,7 +274,7 @@ std::string format_fingerprint(std::uint64_t row_count, std::uint64_t row_checks
 std::uint64_t compute_input_checksum(RowLocation first_location, std::span<const ImageRow> rows) {
   std::uint64_t checksum = 0;
   for (const ImageRow& row : rows) {
-    checksum += compute_checksum(view_object_bytes(row), first_location++);
+    checksum += compute_row_checksum(row, first_location++);
   }
   return checksum;
 }

@@ -24,6 +24,7 @@ struct InputScan {
   std::uint64_t input_checksum = 0;
   std::vector<MerchantId> merchant_ids;
   std::vector<std::string> ignored_fields;
+  std::vector<pb::AttributeSchema> new_tags;  // Of each task that has any.
   BucketedObjects image_keys;
   BucketedObjects samples;
   std::uint64_t sample_priority_limit = UINT64_MAX;

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "base/mutex.h"
+#include "cluster/record/attribute_words.h"
 #include "tools/import/progress_printer.h"
 #include "tools/import/upload_filter.h"
 
@@ -21,7 +23,9 @@ constexpr auto kAppendTimeout = 30s;
 // 20,000 images per second. Hot nodes must index them without delaying live uploads.
 constexpr auto kMinWriteInterval = 50ms;
 
-pb::Write make_upload(std::span<const ImageRow> rows) {
+pb::Write make_upload(const RowBatch& batch) {
+  const std::vector<ImageRow>& rows = batch.rows;
+  const bool has_attributes = std::ranges::any_of(rows, &ImageRow::attribute_id);
   pb::Write write;
   pb::ImageUpload& upload = *write.mutable_upload_images();
   for (const ImageRow& row : rows) {
@@ -30,6 +34,9 @@ pb::Write make_upload(std::span<const ImageRow> rows) {
     upload.add_merchant_ids(row.merchant_id);
     upload.mutable_vectors()->append(view_object_bytes(row.vector));
     upload.add_category_ids(row.category_id);
+    if (!has_attributes) continue;
+    record::unpack_attributes(batch.attributes.get_values(row),
+                              *upload.add_attributes()->mutable_values());
   }
   if (std::ranges::all_of(rows, [](const ImageRow& row) { return row.category_id == 0; })) {
     upload.clear_category_ids();
@@ -45,7 +52,8 @@ Result<UploadFilter::RowIds> read_row_ids(const ImportContext& context, const In
   UploadFilter::RowIds ids;
   for (auto* column : {&ids.image_ids, &ids.product_ids, &ids.merchant_ids})
     column->resize(end - begin);
-  const auto add_rows = [&](RowLocation first_location, std::span<const ImageRow> rows) {
+  const auto add_rows = [&](RowLocation first_location, std::span<const ImageRow> rows,
+                            const AttributeTable&) {
     for (std::size_t index = scan.get_ordinal(first_location) - begin; const ImageRow& row : rows) {
       ids.image_ids[index] = row.image_id;
       ids.product_ids[index] = row.product_id;
@@ -82,8 +90,9 @@ Status delete_replaced_images(log_client::LogClient& client, std::span<const Ima
   return {};
 }
 
-Status upload_filtered_rows(log_client::LogClient& client, std::vector<ImageRow> rows,
-                            UploadFilter& filter, UploadCounts& counts) {
+Status upload_filtered_rows(log_client::LogClient& client, RowBatch batch, UploadFilter& filter,
+                            UploadCounts& counts) {
+  std::vector<ImageRow>& rows = batch.rows;
   Status status;
   do {
     RETURN_IF_ERROR(filter.read_new_records(client));
@@ -93,7 +102,8 @@ Status upload_filtered_rows(log_client::LogClient& client, std::vector<ImageRow>
         std::erase_if(rows, std::bind_front(&UploadFilter::is_overridden, &filter));
     counts.saved_count += std::erase_if(rows, std::bind_front(&UploadFilter::is_saved, &filter));
     if (rows.empty()) return {};
-    pb::Write write = make_upload(rows);
+    filter.apply_attribute_changes(batch);
+    pb::Write write = make_upload(batch);
     *write.mutable_import_origin() = filter.get_origin();
     status = append_write(client, write);
   } while (absl::IsOutOfRange(status));
@@ -142,10 +152,14 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
     }
     std::vector<ImageRow> batch(reader.get_batch_size(batch_index));
     RETURN_IF_ERROR(reader.load_ranks(batch_index, batch_index + 1));
-    ASSIGN_OR_RETURN(const std::uint64_t batch_checksum,
-                     reader.read_batch(batch_index, [&](std::size_t first_index, auto block) {
-                       std::ranges::copy(block, batch.begin() + first_index);
-                     }));
+    AttributeTable attributes;
+    Mutex table_mutex;
+    const auto add_block = [&](std::size_t index, std::span<const ImageRow> block,
+                               const AttributeTable& source) {
+      const MutexLock lock(table_mutex);
+      for (const ImageRow& row : block) batch[index++] = attributes.adopt_row(row, source);
+    };
+    ASSIGN_OR_RETURN(const std::uint64_t batch_checksum, reader.read_batch(batch_index, add_block));
     input_checksum += batch_checksum;
     std::erase_if(batch, [](const ImageRow& row) { return row.position == kNoRank; });
     for (std::size_t begin = 0; begin < batch.size(); begin += kRowsPerWrite, ++write_index) {
@@ -154,7 +168,9 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
       if (write_index % options.shard_count == options.shard_index) {
         const Deadline next_write_time = make_deadline(kMinWriteInterval * options.shard_count);
         const std::uint64_t previous_count = counts.uploaded_count + counts.deleted_count;
-        RETURN_IF_ERROR(upload_filtered_rows(client, {part.begin(), part.end()}, *filter, counts));
+        RowBatch upload;
+        upload.add_rows(part, attributes);
+        RETURN_IF_ERROR(upload_filtered_rows(client, std::move(upload), *filter, counts));
         if (counts.uploaded_count + counts.deleted_count > previous_count) {
           std::this_thread::sleep_until(next_write_time);
         }

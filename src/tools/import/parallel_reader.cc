@@ -112,9 +112,10 @@ Status ParallelReader::read_slices(std::span<const FileSlice> slices, const Visi
       error.add_status(origin.next_location, block.status());
       if (!block.ok() || block->row_count == 0) break;
       rows.resize(block->row_count);
-      const Status status = block->parse_rows(rows);
+      AttributeTable attributes;
+      const Status status = block->parse_rows(rows, attributes);
       error.add_status(origin.next_location,
-                       status.ok() ? visit(origin.next_location, rows) : status);
+                       status.ok() ? visit(origin.next_location, rows, attributes) : status);
     }
     if (&cursor != &cursors.back()) cursor.release_file();
   };

@@ -19,7 +19,8 @@ struct FileSlice {
 class ParallelReader {
  public:
   // Runs concurrently, in any order. rows[i] is at first_location + i.
-  using Visitor = std::function<Status(RowLocation first_location, std::span<ImageRow> rows)>;
+  using Visitor = std::function<Status(RowLocation first_location, std::span<ImageRow> rows,
+                                       const AttributeTable&)>;
 
   ParallelReader(const RowSource& source, TimeMs start_time_ms, std::size_t thread_count)
       : source_(source), start_time_ms_(start_time_ms), thread_count_(thread_count) {}

@@ -88,7 +88,8 @@ std::size_t RankedRowReader::get_batch_size(std::size_t batch_index) const {
 Result<std::uint64_t> RankedRowReader::read_batch(std::size_t batch_index, const Visitor& visit) {
   const std::uint64_t begin = batch_index * ranks_.rows_per_batch;
   std::atomic<std::uint64_t> input_checksum = 0;
-  const auto add_ranks = [&](RowLocation first_location, std::span<ImageRow> rows) {
+  const auto add_ranks = [&](RowLocation first_location, std::span<ImageRow> rows,
+                             const AttributeTable& attributes) {
     input_checksum += compute_input_checksum(first_location, rows);
     const std::uint64_t first_ordinal = scan_.get_ordinal(first_location);
     std::size_t rank_index = first_ordinal - first_ordinal_;
@@ -96,7 +97,7 @@ Result<std::uint64_t> RankedRowReader::read_batch(std::size_t batch_index, const
       row.position = ranks_by_ordinal_[rank_index++];
       row.uploaded_at_ms = std::min(row.uploaded_at_ms, context_.start_time_ms);
     }
-    visit(first_ordinal - begin, rows);
+    visit(first_ordinal - begin, rows, attributes);
     return Status();
   };
   RETURN_IF_ERROR(reader_.read_slices(scan_.make_slices(begin, begin + get_batch_size(batch_index)),

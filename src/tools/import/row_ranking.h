@@ -32,7 +32,8 @@ class RankedRowReader {
  public:
   // Runs concurrently. rows[i] is row first_index + i of the batch. Its `position` is its rank, or
   // kNoRank if another row replaces it, and its time is at most the import's start time.
-  using Visitor = std::function<void(std::size_t first_index, std::span<const ImageRow> rows)>;
+  using Visitor = std::function<void(std::size_t first_index, std::span<const ImageRow> rows,
+                                     const AttributeTable&)>;
 
   RankedRowReader(const ImportContext& context, const InputScan& scan, const RowRanks& ranks)
       : context_(context),

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/image_row.h"
+#include "base/row_batch.h"
 #include "base/status.h"
 #include "cluster/attributes/schema.h"
 #include "cluster/proto/record.pb.h"
@@ -26,9 +26,11 @@ inline constexpr std::uint64_t kMaxRowsPerFile = std::uint64_t{1} << 40;
 // Consecutive rows that have been read but not parsed.
 struct RowBlock {
   std::size_t row_count = 0;
-  // Fills row_count valid rows, with 0 for position and is_delisted. May run on any thread while
-  // the reader exists. The error for an invalid row is kInvalidArgument.
-  std::function<Status(std::span<ImageRow>)> parse_rows;
+  // Fills row_count valid rows, and adds their values to the table. A row's is_delisted is 0. Its
+  // position is 0 without values, and otherwise a checksum of them that does not depend on how
+  // attributes and tags are numbered. May run on any thread while the reader exists. The error for
+  // an invalid row is kInvalidArgument.
+  std::function<Status(std::span<ImageRow>, AttributeTable&)> parse_rows;
   // Of the last row, from 1, in a text file.
   std::uint64_t last_line_number = 0;
 };
@@ -79,6 +81,11 @@ class RowSource {
   virtual std::vector<std::string> list_ignored_fields() const { return {}; }
   // Returns kInvalidArgument if those rows had any other field that the import does not store.
   virtual Status check_unknown_fields() const { return {}; }
+  // The tags that the rows parsed so far had, and that CatalogState::schema lacks.
+  virtual pb::AttributeSchema list_new_tags() const { return {}; }
+  // Encodes later rows with `schema`, which extends CatalogState::schema by the tags of all rows.
+  // Until then, the numbers of those tags are valid only in this process.
+  virtual void set_final_schema(const attributes::SharedSchema& /*schema*/) const {}
   // Changes when a file is modified, but also differs between copies of the same files.
   virtual std::uint64_t get_metadata_checksum() const { return 0; }
   // Returns kInvalidArgument if a file was modified after the source was opened.

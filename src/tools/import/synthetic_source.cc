@@ -41,7 +41,8 @@ class SyntheticReader final : public BlockReader {
   }
 
  private:
-  Status generate_rows(std::uint64_t index, std::span<ImageRow> rows) const {
+  Status generate_rows(std::uint64_t index, std::span<ImageRow> rows,
+                       AttributeTable& /*attributes*/) const {
     for (ImageRow& row : rows) {
       const auto offset_ms =
           static_cast<TimeMs>(absl::uint128(index) * range_.span_ms / range_.row_count);

@@ -1,5 +1,6 @@
 #include "tools/import/upload_filter.h"
 
+#include "cluster/record/decoding.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
@@ -76,6 +77,11 @@ bool UploadFilter::needs_deletion(const ImageRow& row) const {
          restored->second != Owner(row.product_id, row.merchant_id);
 }
 
+void UploadFilter::apply_attribute_changes(RowBatch& batch) const {
+  for (ImageRow& row : batch.rows) row.position = 0;
+  attribute_changes_.apply_to_rows(batch.rows, batch.attributes);
+}
+
 void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
   const pb::ImageUpload& upload = write.upload_images();
   const bool is_deletion = write.has_delete_images();
@@ -126,6 +132,10 @@ void UploadFilter::add_record(const pb::Record& record) {
   }
   if (record.last_position() > overwritten_position_) {
     add_overrides(write);
+    for (const auto& [product_id, position, words] : record::list_attribute_changes(record)) {
+      if (overrides_.is_imported_product(product_id))
+        attribute_changes_.add_change(product_id, position, words);
+    }
   } else if (overwritten_) {
     overwritten_->add_write(write);
   }

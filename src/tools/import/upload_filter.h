@@ -5,6 +5,7 @@
 
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
+#include "cluster/record/attribute_changes.h"
 #include "cluster/record/row_overrides.h"
 #include "tools/import/imported_versions.h"
 
@@ -32,7 +33,9 @@ class UploadFilter {
   // has to be overwritten.
   bool is_saved(const ImageRow& row) const {
     return saved_images_.get_flag(row.image_id) &&
-           !(overwritten_ && overwritten_->contains(row.image_id, row.product_id, row.merchant_id));
+           !(overwritten_ &&
+             (overwritten_->contains(row.image_id, row.product_id, row.merchant_id) ||
+              overwritten_->has_attribute_change(row.product_id)));
   }
   bool is_overridden(const ImageRow& row) const {
     return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row),
@@ -41,6 +44,8 @@ class UploadFilter {
   // Whether only the row's product or merchant is overridden. The row would then have replaced the
   // image of an earlier import, and been deleted, so that image must be deleted instead.
   bool needs_deletion(const ImageRow& row) const;
+  // Gives the rows the values that clients have set, which are newer than those of any import.
+  void apply_attribute_changes(RowBatch& batch) const;
 
  private:
   using Owner = std::pair<ProductId, MerchantId>;
@@ -68,6 +73,7 @@ class UploadFilter {
   // What the replacements have saved that override only their product. See add_overrides.
   absl::flat_hash_set<std::pair<ImageId, ProductId>> movable_images_;
   record::RowOverrides overrides_;
+  record::AttributeChangeSet attribute_changes_;  // Of the rows' products.
   // The writes from the first saved row to overwritten_position_.
   std::optional<record::RowOverrides> overwritten_;
 };

@@ -89,7 +89,8 @@ ImportLimits compute_import_limits(const pb::Manifest& manifest, std::uint64_t r
                                                 : limits.count_partitions(tier, row_counts[tier]);
       const double required_bytes =
           base_bytes[tier] +
-          index::compute_key_bytes_per_row(tier, keys.counts, row_counts[tier] / partition_count);
+          index::compute_key_bytes_per_row(tier, keys.counts, row_counts[tier] / partition_count) +
+          keys.attribute_bytes_per_row;
       if (required_bytes <= bytes_per_row[tier]) continue;
       bytes_per_row[tier] = required_bytes * kRowSizeStep;
       has_grown = true;

@@ -11,6 +11,7 @@ namespace kestrel::planner {
 struct ImportKeys {
   index::KeyCounts counts;
   PerTier<std::uint64_t> partition_counts = {};  // 0 means ImportLimits::count_partitions.
+  double attribute_bytes_per_row = 0;            // An estimate of their memory in either tier.
 };
 
 struct ImportLimits {

@@ -91,7 +91,8 @@ bool OverrideWindow::are_rows_current(const pb::Write& write) const {
   }
   for (int index = 0; index < upload.image_ids_size(); ++index) {
     if (overrides.contains(upload.image_ids(index), upload.product_ids(index),
-                           upload.merchant_ids(index))) {
+                           upload.merchant_ids(index)) ||
+        overrides.has_attribute_change(upload.product_ids(index))) {
       return false;
     }
   }

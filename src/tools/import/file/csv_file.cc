@@ -71,10 +71,11 @@ class CsvReader final : public bulk_import::BlockReader {
         context_.add_unknown_field(header_[column], reader_.get_line_number());
         has_unknown_column = true;
       } else if (columns_.emplace(*field, column).second) {
-        if (field != kCategoryId) min_cell_count_ = column + 1;
+        if (field < kCategoryId) min_cell_count_ = column + 1;
         has_field_after_text_ = has_unknown_column;
       } else {
-        return make_error(StatusCode::kInvalidArgument, "{}: appears twice", kFieldNames[*field]);
+        return make_error(StatusCode::kInvalidArgument, "{}: appears twice",
+                          context_.schema.get_field_name(*field));
       }
     }
     for (const Field field : {kProductId, kMerchantId}) {
@@ -101,6 +102,12 @@ class CsvReader final : public bulk_import::BlockReader {
                       cell_count, header_.size(), previous_count);
   }
 
+  bool may_cell_be_truncated(Field field, std::string_view text) const {
+    if (field < kFieldCount) return may_be_truncated(field, text, context_.options);
+    return trim_whitespace(text).empty() ||
+           context_.schema.get_attribute(field).type() == pb::ATTRIBUTE_TYPE_INTEGER;
+  }
+
   // Many complete files lack the last line terminator, so that is an error only if more text could
   // change an imported value.
   Status check_record_complete(std::string_view text) const {
@@ -110,14 +117,13 @@ class CsvReader final : public bulk_import::BlockReader {
     const Cells& cells = record.get_cells();
     for (const auto& [field, column] : columns_) {
       const bool is_last_cell = column + 1 == cells.size() && !text.ends_with('"');
-      if (column < cells.size() &&
-          !(is_last_cell && may_be_truncated(field, cells.back(), context_.options))) {
+      if (column < cells.size() && !(is_last_cell && may_cell_be_truncated(field, cells.back()))) {
         continue;
       }
       return make_error(StatusCode::kInvalidArgument,
                         "the file may be truncated: it ends without a line terminator, {} {}. If "
                         "it is complete, append a line terminator or pass --allow-unterminated-row",
-                        is_last_cell ? "in" : "before", kFieldNames[field]);
+                        is_last_cell ? "in" : "before", context_.schema.get_field_name(field));
     }
     return {};
   }
@@ -134,7 +140,8 @@ class CsvReader final : public bulk_import::BlockReader {
     }
   }
 
-  Result<ImageRow> parse_cells(const Cells& cells, std::span<const double> vector) const {
+  Result<ImageRow> parse_cells(const Cells& cells, std::span<const double> vector,
+                               AttributeParser& attribute_parser) const {
     if (count_used_cells(cells) > header_.size() || cells.size() < min_cell_count_) {
       return make_error(StatusCode::kInvalidArgument, "has {} cells, but the header has {}",
                         cells.size(), header_.size());
@@ -143,11 +150,12 @@ class CsvReader final : public bulk_import::BlockReader {
     for (const auto& [field, column] : columns_) {
       if (column < cells.size()) raw.texts[field] = cells[column];
     }
-    return parse_row(raw, context_.path_values, context_.options);
+    return context_.parse_row(raw, attribute_parser);
   }
 
   Status parse_rows(const TextRecords& records, std::uint64_t first_row_index,
-                    std::span<ImageRow> rows) const {
+                    std::span<ImageRow> rows, AttributeTable& attributes) const {
+    AttributeParser attribute_parser(context_.schema, context_.path_values, attributes);
     ASSIGN_OR_RETURN(VectorBlock vectors, vectors_.read_block(first_row_index, rows.size()));
     CsvRecord record;
     std::set<std::size_t> reported_columns;
@@ -157,7 +165,7 @@ class CsvReader final : public bulk_import::BlockReader {
       const Cells& cells = record.get_cells();
       report_unnamed_columns(cells, first_row_index + index, records.get_line_number(index),
                              reported_columns);
-      const Result<ImageRow> row = parse_cells(cells, vector);
+      const Result<ImageRow> row = parse_cells(cells, vector, attribute_parser);
       if (row.ok()) {
         rows[index] = *row;
         continue;

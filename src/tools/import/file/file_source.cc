@@ -36,8 +36,9 @@ class NamedReader final : public BlockReader {
   Result<RowBlock> read_block(std::size_t max_row_count) override {
     Result<RowBlock> block = reader_->read_block(max_row_count);
     RETURN_IF_ERROR(add_file_context(block.status(), name_));
-    block->parse_rows = [this, parse = std::move(block->parse_rows)](std::span<ImageRow> rows) {
-      return add_file_context(parse(rows), name_);
+    block->parse_rows = [this, parse = std::move(block->parse_rows)](std::span<ImageRow> rows,
+                                                                     AttributeTable& attributes) {
+      return add_file_context(parse(rows, attributes), name_);
     };
     return block;
   }
@@ -65,6 +66,8 @@ class FileSource final : public bulk_import::RowSource {
       ignored_fields_[field] = parsing.has_name(kFieldNames[field]);
       if (ignored_fields_[field]) signature_ = compute_checksum(kFieldNames[field], signature_);
     }
+    for (const Field field : schema_.get_fields())
+      ignored_fields_[field] = parsing.has_name(schema_.get_field_name(field));
     ASSIGN_OR_RETURN(state_files_.delistings, open_input_paths(options_.delisted_paths));
     ASSIGN_OR_RETURN(state_files_.rules, open_input_paths(options_.rules_paths));
     ASSIGN_OR_RETURN(state_files_.versions, open_input_paths(options_.version_paths));
@@ -90,8 +93,9 @@ class FileSource final : public bulk_import::RowSource {
   Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
                                                  TimeMs /*start_time_ms*/) const override {
     const InputPath& text = text_files_[file_index];
-    const FileContext context{text.name, path_values_[file_index], options_.parsing,
-                              unknown_fields_, ignored_fields_};
+    const FileContext context{text.name,        path_values_[file_index],
+                              options_.parsing, unknown_fields_,
+                              schema_,          ignored_fields_};
     Result<std::unique_ptr<BlockReader>> reader;
     if (file_index < vector_files_.size()) {
       ASSIGN_OR_RETURN(VectorFile vectors, VectorFile::open(vector_files_[file_index].path));
@@ -116,6 +120,10 @@ class FileSource final : public bulk_import::RowSource {
     return unknown_fields_.list_ignored_names();
   }
   Status check_unknown_fields() const override { return unknown_fields_.check_all_ignored(); }
+  pb::AttributeSchema list_new_tags() const override { return schema_.list_new_tags(); }
+  void set_final_schema(const attributes::SharedSchema& schema) const override {
+    schema_.set_final_schema(schema);
+  }
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 
   Status check_files_unmodified() const override {
@@ -130,7 +138,7 @@ class FileSource final : public bulk_import::RowSource {
  private:
   Status read_paths() {
     const auto read_path = [&](const InputPath& input, PathValues& values) {
-      return read_path_fields(input.name, options_.parsing, values, unknown_fields_);
+      return read_path_fields(input.name, options_.parsing, schema_, values, unknown_fields_);
     };
     for (std::size_t index = 0; index < text_files_.size(); ++index) {
       PathValues& values = path_values_.emplace_back();
@@ -177,13 +185,14 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
   std::vector<PathValues> path_values_;  // By text file.
-  std::bitset<kFieldCount> ignored_fields_;
+  std::bitset<kMaxFieldCount> ignored_fields_;
   StateFiles state_files_;
   std::vector<std::uint64_t> sizes_;
   bulk_import::CatalogState state_;
   std::uint64_t signature_ = 0;
   std::uint64_t metadata_checksum_ = 0;
   mutable UnknownFields unknown_fields_{options_.parsing};
+  mutable ImportSchema schema_{options_.schema};
 };
 
 }  // namespace

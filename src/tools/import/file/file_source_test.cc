@@ -87,7 +87,8 @@ class FileSourceTest : public testing::Test {
     Rows rows(distinct.row_count);
     bulk_import::RankedRowReader reader(context, scan, ranks);
     RETURN_IF_ERROR(reader.load_ranks(0, 1));
-    const auto store_rows = [&](std::size_t, std::span<const ImageRow> block) {
+    const auto store_rows = [&](std::size_t, std::span<const ImageRow> block,
+                                const AttributeTable&) {
       for (const ImageRow& row : block) {
         if (row.position != bulk_import::kNoRank) (rows[row.position] = row).position = 0;
       }

@@ -3,15 +3,20 @@
 
 #include <bitset>
 
-#include "tools/import/file/row_parser.h"
+#include "tools/import/file/attribute_parser.h"
 
 namespace kestrel::import_file {
 
 // The referenced objects must outlive the file's reader.
 struct FileContext {
   std::optional<Field> find_imported_field(std::string_view name) const {
-    const std::optional<Field> field = find_field(name);
+    const std::optional<Field> field = schema.find_field(name);
     return field && ignored_fields[*field] ? std::nullopt : field;
+  }
+  Result<ImageRow> parse_row(const RawRow& raw, AttributeParser& attribute_parser) const {
+    ASSIGN_OR_RETURN(ImageRow row, import_file::parse_row(raw, path_values, options));
+    RETURN_IF_ERROR(attribute_parser.parse_values(raw, row));
+    return row;
   }
   void add_unknown_field(std::string_view name, std::uint64_t line_number) const {
     unknown_fields.add_field(name, file_name, line_number);
@@ -21,7 +26,8 @@ struct FileContext {
   const PathValues& path_values;
   const ParseOptions& options;
   UnknownFields& unknown_fields;
-  std::bitset<kFieldCount> ignored_fields;  // The optional ones that --ignore-field names.
+  ImportSchema& schema;
+  std::bitset<kMaxFieldCount> ignored_fields;  // The optional ones that --ignore-field names.
 };
 
 // The unparsed rows of a block.

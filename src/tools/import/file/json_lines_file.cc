@@ -35,7 +35,7 @@ class ObjectParser {
       return make_syntax_error();
     }
     RawRow row;
-    std::bitset<kFieldCount> is_seen;
+    std::bitset<kMaxFieldCount> is_seen;
     for (auto member : object) {
       std::string_view name;
       ondemand::value value;
@@ -47,13 +47,15 @@ class ObjectParser {
         continue;
       }
       if (is_seen[*field])
-        return make_error(StatusCode::kInvalidArgument, "{}: appears twice", kFieldNames[*field]);
+        return make_error(StatusCode::kInvalidArgument, "{}: appears twice",
+                          context_.schema.get_field_name(*field));
       is_seen[*field] = true;
       if (field == kVector) {
         RETURN_IF_ERROR(read_components(value));
         row.vector = components_;
       } else if (!read_text(value, row.texts[*field].emplace())) {
-        return make_error(StatusCode::kInvalidArgument, "{}: malformed value", kFieldNames[*field]);
+        return make_error(StatusCode::kInvalidArgument, "{}: malformed value",
+                          context_.schema.get_field_name(*field));
       }
     }
     // There is a location only if text follows the object.
@@ -63,10 +65,15 @@ class ObjectParser {
   }
 
  private:
-  // An array or object gives its first token. Returns false if a string is malformed.
+  // An object gives its first token. Returns false if a string or array is malformed.
   static bool read_text(ondemand::value value, std::string_view& text) {
     text = trim_whitespace(value.raw_json_token());
     if (text.starts_with('"')) return value.get(text) == simdjson::SUCCESS;
+    if (text.starts_with('[')) {
+      ondemand::array array;
+      return value.get(array) == simdjson::SUCCESS &&
+             array.raw_json().get(text) == simdjson::SUCCESS;
+    }
     if (text == "null") text = "";
     return true;
   }
@@ -114,13 +121,15 @@ class JsonLinesReader final : public bulk_import::BlockReader {
   }
 
  private:
-  Status parse_rows(const TextRecords& records, std::span<ImageRow> rows) const {
+  Status parse_rows(const TextRecords& records, std::span<ImageRow> rows,
+                    AttributeTable& attributes) const {
+    AttributeParser attribute_parser(context_.schema, context_.path_values, attributes);
     ObjectParser parser(context_);
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::uint64_t line_number = records.get_line_number(index);
       const Result<RawRow> raw = parser.parse_line(records.get_text(index), line_number);
       const Result<ImageRow> row =
-          raw.ok() ? parse_row(*raw, context_.path_values, context_.options) : raw.status();
+          raw.ok() ? context_.parse_row(*raw, attribute_parser) : raw.status();
       if (!row.ok()) return add_row_context(row.status(), line_number);
       rows[index] = *row;
     }

@@ -36,10 +36,11 @@ std::vector<PathField> list_path_fields(const std::string& path) {
   return fields;
 }
 
-Status read_path_fields(const std::string& path, const IgnoreOptions& options, PathValues& values,
+Status read_path_fields(const std::string& path, const IgnoreOptions& options,
+                        const ImportSchema& schema, PathValues& values,
                         UnknownFields& unknown_fields) {
   for (const auto& [name, value] : list_path_fields(path)) {
-    const std::optional<Field> field = find_field(name);
+    const std::optional<Field> field = schema.find_field(name);
     if (!field || field == kVector || options.has_name(name)) {
       unknown_fields.add_field(name, path, 0);
       continue;
@@ -48,7 +49,7 @@ Status read_path_fields(const std::string& path, const IgnoreOptions& options, P
       return make_error(
           StatusCode::kInvalidArgument,
           "{}: path: {} is {}, but {} earlier in this path or in that of its CSV file", path,
-          kFieldNames[*field], quote_text(value), quote_text(*previous));
+          schema.get_field_name(*field), quote_text(value), quote_text(*previous));
     }
   }
   return {};

@@ -2,7 +2,7 @@
 // components such as `category_id=12/`.
 #pragma once
 
-#include "tools/import/file/row_parser.h"
+#include "tools/import/file/attribute_parser.h"
 
 namespace kestrel::import_file {
 
@@ -17,7 +17,8 @@ std::vector<PathField> list_path_fields(const std::string& path);
 
 // Adds each component NAME=VALUE of `path` to `values` if it is a field of a row, and otherwise to
 // `unknown_fields`. Returns kInvalidArgument if a field gets two values.
-Status read_path_fields(const std::string& path, const IgnoreOptions& options, PathValues& values,
+Status read_path_fields(const std::string& path, const IgnoreOptions& options,
+                        const ImportSchema& schema, PathValues& values,
                         UnknownFields& unknown_fields);
 
 }  // namespace kestrel::import_file

@@ -18,14 +18,6 @@ Status make_value_error(Field field, std::string_view text, std::string_view pro
                     problem);
 }
 
-// Returns the trimmed text, which is empty for a null as databases write it.
-std::string_view trim_value(std::optional<std::string_view> text) {
-  const std::string_view value = trim_whitespace(text.value_or(""));
-  return value == "\\N" || (value.size() == 4 && absl::EqualsIgnoreCase(std::string(value), "null"))
-             ? ""
-             : value;
-}
-
 Result<std::uint64_t> parse_integer(Field field, std::string_view text) {
   if (text.empty())
     return make_error(StatusCode::kInvalidArgument, "{}: missing", kFieldNames[field]);
@@ -79,6 +71,13 @@ std::optional<HalfVector> find_stored_form(std::span<const double> components) {
 }
 
 }  // namespace
+
+std::string_view trim_value(std::optional<std::string_view> text) {
+  const std::string_view value = trim_whitespace(text.value_or(""));
+  return value == "\\N" || (value.size() == 4 && absl::EqualsIgnoreCase(std::string(value), "null"))
+             ? ""
+             : value;
+}
 
 std::optional<Field> find_field(std::string_view name) {
   constexpr std::array<std::string_view, kFieldCount> kNormalizedNames = {

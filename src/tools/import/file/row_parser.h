@@ -10,11 +10,22 @@
 
 namespace kestrel::import_file {
 
-enum Field { kImageId, kProductId, kMerchantId, kUploadedAt, kCategoryId, kVector, kFieldCount };
+// Field kFieldCount + i is the attribute with index i.
+enum Field : std::size_t {
+  kImageId,
+  kProductId,
+  kMerchantId,
+  kUploadedAt,
+  kCategoryId,
+  kVector,
+  kFieldCount
+};
 inline constexpr std::array<std::string_view, kFieldCount> kFieldNames = {
     "image_id", "product_id", "merchant_id", "uploaded_at", "category_id", "vector"};
 
-// Ignores letter case, whitespace, hyphens and underscores.
+inline constexpr std::size_t kMaxFieldCount = kFieldCount + kAttributeSlotCount;
+
+// Finds no attribute. Ignores letter case, whitespace, hyphens and underscores.
 std::optional<Field> find_field(std::string_view name);
 
 struct ParseOptions : TimeOptions, IgnoreOptions {
@@ -24,18 +35,22 @@ struct ParseOptions : TimeOptions, IgnoreOptions {
 };
 
 // By Field, the values that a file's path gives to the rows that have none.
-using PathValues = std::array<std::optional<std::string>, kVector>;
+using PathValues = std::array<std::optional<std::string>, kMaxFieldCount>;
 
 struct RawRow {
-  std::array<std::optional<std::string_view>, kVector> texts;
+  std::array<std::optional<std::string_view>, kMaxFieldCount> texts;
   std::span<const double> vector;
 };
 
-// An error names the field.
+// Returns the trimmed text, which is empty for a null as databases write it.
+std::string_view trim_value(std::optional<std::string_view> text);
+
+// Ignores attributes. An error names the field.
 Result<ImageRow> parse_row(const RawRow& raw, const PathValues& path_values,
                            const ParseOptions& options);
 
-// True if `text` is the start of a valid text of `field` that has another value.
+// True if `text` is the start of a valid text of `field` that has another value. Requires field <
+// kVector.
 bool may_be_truncated(Field field, std::string_view text, const ParseOptions& options);
 
 // Prefixes an error's message with the line on which the row starts.

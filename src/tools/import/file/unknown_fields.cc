@@ -68,12 +68,12 @@ Status UnknownFields::check_all_ignored() const {
                                  line_number == 0 ? "path" : fmt::format("row {}", line_number),
                                  names.size() > 1 ? "s" : "", fmt::join(names, ", ")));
   }
-  return make_error(
-      StatusCode::kInvalidArgument,
-      "{}. Rename a field that means uploaded_at or category_id. The import stores no "
-      "other, so remove the rows that one hides, or hide them with --delisted or "
-      "--visibility. Then pass --ignore-other-fields, or --ignore-field {}",
-      fmt::join(groups, "; "), fmt::join(option_values, " "));
+  return make_error(StatusCode::kInvalidArgument,
+                    "{}. Rename a field that means uploaded_at or category_id, or declare it as an "
+                    "attribute. The import stores no "
+                    "other, so remove the rows that one hides, or hide them with --delisted or "
+                    "--visibility. Then pass --ignore-other-fields, or --ignore-field {}",
+                    fmt::join(groups, "; "), fmt::join(option_values, " "));
 }
 
 }  // namespace kestrel::import_file

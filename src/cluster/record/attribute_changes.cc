@@ -1,10 +1,11 @@
-#include "roles/builder/attribute_changes.h"
+#include "cluster/record/attribute_changes.h"
 
 #include <algorithm>
 
-namespace kestrel::builder {
+namespace kestrel::record {
 
-void AttributeChanges::add_change(ProductId product_id, LogPosition position, AttributeSpan words) {
+void AttributeChangeSet::add_change(ProductId product_id, LogPosition position,
+                                    AttributeSpan words) {
   auto& changed = words_by_product_[product_id];
   word_count_ -= changed.size();
   const auto is_replaced = [&](const ChangedWord& entry) {
@@ -19,7 +20,7 @@ void AttributeChanges::add_change(ProductId product_id, LogPosition position, At
   word_count_ += changed.size();
 }
 
-void AttributeChanges::apply_to_rows(std::span<ImageRow> rows, AttributeTable& attributes) const {
+void AttributeChangeSet::apply_to_rows(std::span<ImageRow> rows, AttributeTable& attributes) const {
   if (word_count_ == 0 && attributes.get_size() == 0) return;
   AttributeTable result;
   AttributeValues change;
@@ -38,4 +39,4 @@ void AttributeChanges::apply_to_rows(std::span<ImageRow> rows, AttributeTable& a
   attributes = std::move(result);
 }
 
-}  // namespace kestrel::builder
+}  // namespace kestrel::record

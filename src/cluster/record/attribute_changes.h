@@ -5,9 +5,9 @@
 
 #include "base/row_batch.h"
 
-namespace kestrel::builder {
+namespace kestrel::record {
 
-class AttributeChanges {
+class AttributeChangeSet {
  public:
   // Requires log order.
   void add_change(ProductId product_id, LogPosition position, AttributeSpan words);
@@ -31,4 +31,4 @@ class AttributeChanges {
   std::size_t word_count_ = 0;
 };
 
-}  // namespace kestrel::builder
+}  // namespace kestrel::record

@@ -1,0 +1,157 @@
+#include "tools/import/file/attribute_parser.h"
+
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
+#include "base/bytes.h"
+
+namespace kestrel::import_file {
+namespace {
+
+static_assert(attributes::kMaxAttributeCount == kAttributeSlotCount &&
+              attributes::kMaxTagCount == kTagWordCount * kTagsPerWord);
+
+// A column with missing values becomes one of floating-point numbers in pandas and R.
+std::optional<std::int32_t> parse_attribute_integer(std::string_view text) {
+  std::int32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  const std::string_view suffix(end, text.end());
+  const bool is_whole = suffix.empty() || suffix == ".0" || suffix == ".00";
+  return error == std::errc() && is_whole ? std::optional(number) : std::nullopt;
+}
+
+// PostgreSQL writes t and f, and MySQL and SQLite 1 and 0.
+std::optional<std::int32_t> parse_attribute_boolean(std::string_view text) {
+  const std::string word = absl::AsciiStrToLower({text.data(), text.size()});
+  if (word == "true" || word == "t") return 1;
+  if (word == "false" || word == "f") return 0;
+  const std::optional<std::int32_t> number = parse_attribute_integer(text);
+  return number == 0 || number == 1 ? number : std::nullopt;
+}
+
+}  // namespace
+
+ImportSchema::ImportSchema(attributes::SharedSchema schema)
+    : declared_(schema), encoder_(std::move(schema)) {
+  for (attributes::AttributeIndex index = 0; index < declared_->get_size(); ++index) {
+    const pb::Attribute& attribute = declared_->get_attribute(index);
+    if (attribute.target() != pb::ATTRIBUTE_TARGET_PRODUCT) continue;
+    fields_.push_back(static_cast<Field>(kFieldCount + index));
+    normalized_names_.push_back(normalize_name(attribute.name()));
+  }
+}
+
+std::optional<Field> ImportSchema::find_field(std::string_view name) const {
+  const auto match = std::ranges::find(fields_, trim_whitespace(name),
+                                       std::bind_front(&ImportSchema::get_field_name, this));
+  if (match != fields_.end()) return *match;
+  if (const std::optional<Field> field = import_file::find_field(name)) return field;
+  const std::string normalized = normalize_name(name);
+  if (std::ranges::count(normalized_names_, normalized) != 1) return std::nullopt;
+  return fields_[std::ranges::find(normalized_names_, normalized) - normalized_names_.begin()];
+}
+
+Result<attributes::TagIndex> ImportSchema::encode_tag(Field field, std::string_view tag) {
+  const MutexLock lock(mutex_);
+  if (final_schema_ != nullptr) {
+    if (const auto index = final_schema_->find_tag(field - kFieldCount, tag)) return *index;
+    return absl::InvalidArgumentError("the file has changed since it was first read");
+  }
+  std::string bitmap;
+  RETURN_IF_ERROR(encoder_.add_tag(field - kFieldCount, tag, bitmap));
+  return attributes::list_tags(bitmap)[0];
+}
+
+pb::AttributeSchema ImportSchema::list_new_tags() const {
+  pb::AttributeSchema addition;
+  const MutexLock lock(mutex_);
+  for (const Field field : fields_) {
+    pb::Attribute attribute = get_attribute(field);
+    attribute.clear_tags();
+    for (const pb::NewTag& tag : encoder_.get_new_tags()) {
+      if (kFieldCount + tag.attribute() == field) attribute.add_tags(tag.name());
+    }
+    if (!attribute.tags().empty()) *addition.add_attributes() = std::move(attribute);
+  }
+  return addition;
+}
+
+void ImportSchema::set_final_schema(attributes::SharedSchema schema) {
+  const MutexLock lock(mutex_);
+  final_schema_ = std::move(schema);
+}
+
+Result<std::uint64_t> AttributeParser::parse_number(Field field, std::string_view text,
+                                                    AttributeValues& values) {
+  const bool is_integer = schema_.get_attribute(field).type() == pb::ATTRIBUTE_TYPE_INTEGER;
+  const std::optional<std::int32_t> number =
+      is_integer ? parse_attribute_integer(text) : parse_attribute_boolean(text);
+  if (!number) {
+    return make_error(StatusCode::kInvalidArgument, "{} is not {}", quote_text(text),
+                      is_integer ? "an integer from -2147483648 to 2147483647" : "true or false");
+  }
+  values.push_back({static_cast<std::uint8_t>(field - kFieldCount),
+                    is_integer ? AttributeKind::kInteger : AttributeKind::kBoolean, 0,
+                    static_cast<std::uint32_t>(*number)});
+  return values.back().bits;
+}
+
+Result<std::uint64_t> AttributeParser::parse_tags(Field field, std::string_view text,
+                                                  AttributeValues& values) {
+  const auto make_syntax_error = [&] {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"({} is not a JSON array of strings, such as ["red","blue"])",
+                      quote_text(text));
+  };
+  simdjson::dom::array array;
+  if (json_parser_.parse(text.data(), text.size()).get(array) != simdjson::SUCCESS)
+    return make_syntax_error();
+  const auto attribute = static_cast<std::uint8_t>(field - kFieldCount);
+  std::array<std::uint32_t, kTagWordCount> words{};
+  std::uint64_t checksum = 0;
+  for (const simdjson::dom::element item : array) {
+    std::string_view tag;
+    if (item.get(tag) != simdjson::SUCCESS) return make_syntax_error();
+    auto known = tags_[attribute].find(absl::string_view(tag.data(), tag.size()));
+    if (known == tags_[attribute].end()) {
+      const Result<attributes::TagIndex> index = schema_.encode_tag(field, tag);
+      if (!index.ok()) {
+        return make_error(StatusCode::kInvalidArgument, "tag {}: {}", quote_text(tag),
+                          get_message(index.status()));
+      }
+      known = tags_[attribute].emplace(std::string(tag), *index).first;
+    }
+    std::uint32_t& word = words[known->second / kTagsPerWord];
+    const std::uint32_t bit = 1U << known->second % kTagsPerWord;
+    if ((std::exchange(word, word | bit) & bit) == 0) checksum += compute_checksum(tag);
+  }
+  for (std::uint16_t index = 0; const std::uint32_t bits : words) {
+    if (bits != 0) values.push_back({attribute, AttributeKind::kTags, index, bits});
+    ++index;
+  }
+  return checksum;
+}
+
+Status AttributeParser::parse_values(const RawRow& raw, ImageRow& row) {
+  AttributeValues values;
+  for (const Field field : schema_.get_fields()) {
+    std::string_view text = trim_value(raw.texts[field]);
+    if (text.empty()) text = trim_value(path_values_[field]);
+    if (text.empty()) continue;
+    const pb::Attribute& attribute = schema_.get_attribute(field);
+    const std::size_t word_count = values.size();
+    const Result<std::uint64_t> checksum = attribute.type() == pb::ATTRIBUTE_TYPE_TAGS
+                                               ? parse_tags(field, text, values)
+                                               : parse_number(field, text, values);
+    if (!checksum.ok()) {
+      return make_error(StatusCode::kInvalidArgument, "{}: {}", attribute.name(),
+                        get_message(checksum.status()));
+    }
+    if (values.size() > word_count) row.position += compute_checksum(attribute.name(), *checksum);
+  }
+  row.attribute_id = table_.add_values(values);
+  return {};
+}
+
+}  // namespace kestrel::import_file

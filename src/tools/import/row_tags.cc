@@ -1,0 +1,64 @@
+#include "tools/import/row_tags.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "tools/import/schema_import.h"
+
+namespace kestrel::bulk_import {
+namespace {
+
+// Each conflict means that another client has added a tag.
+constexpr int kMaxTagConflictCount = 100;
+
+Result<attributes::SharedSchema> add_row_tags(attributes::SharedSchema schema,
+                                              const InputScan& scan) {
+  for (const pb::AttributeSchema& addition : scan.new_tags) {
+    ASSIGN_OR_RETURN(schema, merge_schema(schema, addition));
+  }
+  return schema;
+}
+
+}  // namespace
+
+Status check_row_tags(const RowSource& source, const InputScan& scan) {
+  return add_row_tags(source.get_catalog_state().schema, scan).status();
+}
+
+Status store_row_tags(log_client::LogClient& client, const RowSource& source,
+                      const InputScan& scan) {
+  if (source.get_catalog_state().schema->get_size() == 0) return {};
+  // Checks that this process numbers the attributes as the cluster does.
+  RETURN_IF_ERROR(store_schema(client, *source.get_catalog_state().schema));
+  for (int conflict_count = 0;; ++conflict_count) {
+    ASSIGN_OR_RETURN(const attributes::SharedSchema stored, fetch_schema(client));
+    ASSIGN_OR_RETURN(const attributes::SharedSchema planned, add_row_tags(stored, scan));
+    Status status = store_schema(client, *planned);
+    if (status.ok()) source.set_final_schema(planned);
+    if (!absl::IsFailedPrecondition(status) || conflict_count == kMaxTagConflictCount)
+      return status;
+  }
+}
+
+double estimate_attribute_bytes(const attributes::SharedSchema& schema, const InputScan& scan,
+                                std::span<const ImageRow> product_sample) {
+  // A cold segment stores the values again for each group of a product's photos.
+  constexpr double kRunsPerProduct = 1.5;
+  constexpr double kIntegerBits = 25;
+  constexpr double kBitsPerRow = 2;
+  if (std::ranges::none_of(product_sample, &ImageRow::attribute_id)) return 0;
+  const attributes::SharedSchema merged = add_row_tags(schema, scan).value_or(schema);
+  double bits_per_run = 1;
+  for (const pb::Attribute& attribute : merged->get_message().attributes()) {
+    if (attribute.target() != pb::ATTRIBUTE_TARGET_PRODUCT) continue;
+    bits_per_run += attribute.type() == pb::ATTRIBUTE_TYPE_INTEGER
+                        ? kIntegerBits
+                        : std::max(attribute.tags_size(), 2);
+  }
+  absl::flat_hash_set<ProductId> product_ids;
+  for (const ImageRow& row : product_sample) product_ids.insert(row.product_id);
+  const double runs_per_row =
+      std::min(1.0, kRunsPerProduct * product_ids.size() / product_sample.size());
+  return (kBitsPerRow + runs_per_row * bits_per_run) / 8;
+}
+
+}  // namespace kestrel::bulk_import
