@@ -5,9 +5,9 @@
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
+#include "index/hot/graph_search.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
-#include "index/hot/search_planner.h"
 #include "index/hot/snapshot_builder.h"
 
 namespace kestrel::hot {
@@ -29,8 +29,7 @@ double get_cpu_time_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_
 void report_margins(const HotIndex& index, const dataset::Dataset& data,
                     const dataset::SearchResults& expected) {
   const dataset::SampledMerchantFilter visibility;
-  // At this effort a search does not extend its walk beyond the margin.
-  index::SearchQuery query{.visibility = &visibility, .effort = 0.5F};
+  index::SearchQuery query{.visibility = &visibility};
   for (const float margin : {0.0F, 0.03F, 0.06F, 0.09F, 0.12F, 0.15F, 0.2F}) {
     dataset::SearchResults actual = expected;
     index::SearchStatistics statistics;
@@ -39,9 +38,11 @@ void report_margins(const HotIndex& index, const dataset::Dataset& data,
       if (!dataset::has_match(query_index)) continue;
       query.vector = data.queries[query_index];
       index::HitCollector hits(query.limit, query.group_by_product);
-      index::SearchTarget target{};
-      search_index(index.get_data(), query, Calibration::make_uniform(margin), /*match_effort=*/0,
-                   target, hits, statistics);
+      RowMatcher matcher(index.get_data(), query, hits);
+      // At this effort a search does not extend its walk beyond the margin.
+      GraphSearch search(matcher, Calibration::make_uniform(margin), /*effort=*/0.5F);
+      search.run_until(UINT64_MAX);
+      statistics.distance_count += search.get_distance_count();
       actual[query_index] = hits.get_hits();
       ++search_count;
     }

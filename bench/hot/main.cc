@@ -11,6 +11,7 @@
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
 #include "index/hot/snapshot_builder.h"
+#include "index/hot/snapshot_file.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::hot {
@@ -25,6 +26,7 @@ struct Options {
   std::vector<double> target_recalls;
   std::uint32_t limit = 10;
   bool is_exhaustive = false;
+  bool rewrites_snapshot = false;
   std::size_t repeat_count = 3;
   double min_seconds = 0;
   double appended_share = 0;
@@ -47,6 +49,7 @@ Status append_and_link(std::span<const ImageRow> rows, std::size_t thread_count,
     append_us += get_cpu_time_us() - batch_start_us;
     run_in_parallel(thread_count, thread_count, 1,
                     [&](auto, auto, auto) { index.link_pending_rows(kBatchSize); });
+    if (index.needs_cell_rebuild()) index.rebuild_cells(thread_count);
   }
   fmt::print("{{\"append_core_us_per_row\": {:.2f}, \"link_core_us_per_row\": {:.2f}}}\n",
              append_us / rows.size(), (get_cpu_time_us() - start_us - append_us) / rows.size());
@@ -65,8 +68,16 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
       fmt::print("{{\"build_core_us_per_row\": {:.2f}}}\n", build_us / built_count);
     }
   }
+  if (options.rewrites_snapshot) {
+    const auto data = std::make_unique<IndexData>();
+    RETURN_IF_ERROR(read_snapshot_file(options.snapshot_path, *data, options.dataset.thread_count));
+    if (!data->get_cells())
+      rebuild_cells(*data, options.dataset.thread_count, {}, /*min_node_count=*/0);
+    RETURN_IF_ERROR(write_snapshot_file(*data, options.snapshot_path));
+  }
   const auto load_start = Clock::now();
-  ASSIGN_OR_RETURN(auto index, HotIndex::load_snapshot(options.snapshot_path));
+  ASSIGN_OR_RETURN(auto index,
+                   HotIndex::load_snapshot(options.snapshot_path, options.dataset.thread_count));
   const std::chrono::duration<double> load_time = Clock::now() - load_start;
   if (index->get_usage().row_count != built_count) {
     return make_error(StatusCode::kFailedPrecondition, "{} has row_count={}, expected {}",
@@ -78,15 +89,16 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
   }
   const IndexData& data = index->get_data();
   const Calibration calibration = data.calibration.load();
+  const auto cells = data.get_cells();
 
   fmt::print(
       "{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}, \"nodes\": {}, "
-      "\"upper_nodes\": {}, \"margins\": [{:.3f}], \"scanned_layers\": [{}], "
-      "\"match_effort\": {:.2f}}}\n",
+      "\"upper_nodes\": {}, \"margins\": [{:.3f}], \"scan_flags\": [{}], "
+      "\"near_distance\": {:.3f}, \"scan_work\": {}}}\n",
       load_time.count(), static_cast<double>(index->get_usage().memory_bytes) / rows.size(),
       data.graph.layers[0].nodes.size(), data.graph.layers[1].nodes.size(),
-      fmt::join(calibration.margins, ", "), fmt::join(calibration.scanned_layers, ", "),
-      data.match_effort.load());
+      fmt::join(calibration.margins, ", "), fmt::join(calibration.scan_flags, ", "),
+      calibration.near_distance, cells ? cells->calibration.scan_work : 0);
   return index;
 }
 
@@ -261,6 +273,8 @@ void add_options(CLI::App& app, Options& options) {
                  "Adds repeats until a point takes this long");
   app.add_option("--limit", options.limit)->check(CLI::PositiveNumber);
   app.add_flag("--exhaustive", options.is_exhaustive);
+  app.add_flag("--rewrite", options.rewrites_snapshot,
+               "Converts the snapshot to the current version, with cells at any size");
   app.add_option("--repeats", options.repeat_count)->check(CLI::PositiveNumber);
   app.add_option("--appended-share", options.appended_share, "Rows that are inserted online")
       ->check(share);

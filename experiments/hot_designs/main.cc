@@ -27,9 +27,8 @@ void measure_design(const std::string& name, const Workload& workload, const hot
   const std::clock_t start = std::clock();
   for (const Vector& vector : workload.data.queries) {
     const index::SearchQuery query{.vector = vector, .visibility = &visibility};
-    const index::Scorer scorer(vector);
     index::HitCollector hits(query.limit, query.group_by_product);
-    RowMatcher matcher(index.get_data(), query, scorer, hits);
+    RowMatcher matcher(index.get_data(), query, hits);
     distance_count += search(matcher);
     actual.push_back(hits.get_hits());
   }

@@ -5,9 +5,7 @@
 #include "index/cold/search/segment_search.h"
 #include "index/cold/segment_builder.h"
 #include "index/hot/hot_index.h"
-#include "index/hot/index_data.h"
 #include "index/hot/snapshot_builder.h"
-#include "index/hot/snapshot_file.h"
 #include "search_cost/query_classes.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -20,17 +18,13 @@ class IndexPair {
   IndexPair(std::span<const ImageRow> rows, std::size_t thread_count) {
     const Path hot_path = directory_.get_path() / "hot";
     EXPECT_OK(hot::build_snapshot(rows, hot_path, thread_count));
-    auto data = std::make_unique<hot::IndexData>();
-    EXPECT_OK(hot::read_snapshot_file(hot_path, *data));
-    hot_data_ = data.get();
-    hot_index_ = std::make_unique<hot::HotIndex>(std::move(data));
+    hot_index_ = hot::HotIndex::load_snapshot(hot_path).value();
     EXPECT_OK(cold::build_segment(rows, cold_path_, thread_count));
     cold_segment_ = cold::ColdSegment::open(cold_path_).value();
   }
 
-  // A small index keeps an effort of 1, because that is cheap. This gives it that of a large one.
+  // A small segment keeps an effort of 1, because that is cheap. This gives it that of a large one.
   void set_match_effort(float match_effort) {
-    hot_data_->match_effort = match_effort;
     cold::SegmentFile file = cold::SegmentFile::open(cold_path_).value();
     file.match_effort = match_effort;
     cold_segment_ = std::make_unique<cold::ColdSegment>(std::move(file));
@@ -44,7 +38,6 @@ class IndexPair {
  private:
   TemporaryDirectory directory_;
   const Path cold_path_ = directory_.get_path() / "cold";
-  hot::IndexData* hot_data_;  // Owned by hot_index_.
   std::unique_ptr<hot::HotIndex> hot_index_;
   std::unique_ptr<cold::ColdSegment> cold_segment_;
 };

@@ -15,17 +15,15 @@ struct ExpectedWork {
 // A change that moves one of these needs the cost check of docs/index-performance.md.
 constexpr ExpectedWork kExpectedWork[] = {
     {Tier::kHot, true, Method::kHits, {}, 28'300},
-    {Tier::kHot, false, Method::kHits, {}, 34'100},
-    {Tier::kHot, true, Method::kTwoSteps, {}, 77'200},
-    {Tier::kHot, false, Method::kTwoSteps, {}, 381'800},
+    {Tier::kHot, false, Method::kHits, {}, 40'600},
+    {Tier::kHot, true, Method::kTwoSteps, {}, 41'400},
+    {Tier::kHot, false, Method::kTwoSteps, {}, 112'000},
     {Tier::kCold, true, Method::kHits, {}, 273'200},
     {Tier::kCold, false, Method::kHits, {}, 572'300},
     {Tier::kCold, true, Method::kTwoSteps, {}, 432'500},
     {Tier::kCold, false, Method::kTwoSteps, {}, 1'952'200},
     // At the calibrated effort, the search without a match reads most of so small a slice. A
     // lower one stands for a large index.
-    {Tier::kHot, true, Method::kTwoSteps, 0.4F, 77'500},
-    {Tier::kHot, false, Method::kTwoSteps, 0.4F, 461'400},
     {Tier::kCold, true, Method::kTwoSteps, 0.4F, 306'900},
     {Tier::kCold, false, Method::kTwoSteps, 0.4F, 884'900},
 };

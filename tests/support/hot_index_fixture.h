@@ -35,6 +35,7 @@ class HotIndexFixture : public testing::Test {
       run_in_parallel(kThreadCount, kThreadCount, 1,
                       [&](auto, auto, auto) { index_->link_pending_rows(kBatchSize); });
     }
+    if (index_->needs_cell_rebuild()) index_->rebuild_cells(kThreadCount);
   }
 
   // Uses the filters in query_.

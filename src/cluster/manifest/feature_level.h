@@ -41,6 +41,8 @@ inline constexpr std::uint32_t kKeyRotationLevel = 4;  // An API key may have se
 inline constexpr std::uint32_t kMerchantScanLevel = 4;
 inline constexpr std::uint32_t kOrderedMarkerLevel = 4;  // Commit markers have ordered keys.
 inline constexpr std::uint32_t kAttributeLevel = 4;      // Attributes and their files exist.
+inline constexpr std::uint32_t kCellFormatLevel = 4;     // Index files store their cells.
+inline constexpr std::uint32_t kProofLevel = 4;          // Search nodes know the exact goals.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.

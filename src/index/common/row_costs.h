@@ -9,19 +9,22 @@
 
 namespace kestrel::index {
 
-// The memory of a loaded index. A hot row takes 150 with four photos per product and 213 with one.
-// Random 64-bit IDs and categories add the rest.
+// The memory of a loaded index. A hot row takes 150 with four photos per product and 228 with one.
 inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
+// Only a hot row with one photo per product and random 64-bit IDs exceeds that, and takes up to
+// this. Imports measure it. Raising the size above instead would split the partitions of running
+// clusters.
+inline constexpr std::uint64_t kMaxHotBytesPerRow = 252;
 // The peak memory of a build, its input rows included. A hot build then uses scratch files.
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {200, 480};
 // The same for a hot build without scratch files, which a builder prefers if it has the memory.
 inline constexpr std::uint64_t kInMemoryHotBuildBytesPerRow = 330;
 // The peak disk space of a hot build: its scratch files and its snapshot together.
-inline constexpr std::uint64_t kHotBuildDiskBytesPerRow = 240;
+inline constexpr std::uint64_t kHotBuildDiskBytesPerRow = 256;
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 // Each merchant and category of an index costs space too. These bounds also hold if no two rows
 // share one.
-inline constexpr PerTier<std::uint64_t> kMaxResidentBytesPerRow = {440, 70};
+inline constexpr PerTier<std::uint64_t> kMaxResidentBytesPerRow = {456, 70};
 inline constexpr std::uint64_t kMaxColdDiskBytesPerRow = 280;
 
 // Upper bounds on the distinct values among some rows.

@@ -7,14 +7,18 @@
 
 namespace kestrel::index {
 
-// Returns `query`, with a min_score just below the best score of `hits` if its goal is kBestMatch.
-inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
+// Returns the min_score of a search for the best match, which is just below the best score so far.
+inline float get_min_match_score(const HitCollector& hits) {
   // Without a near match, the other hits lie within this multiple of the best one's squared
   // distance. The search passes them anyway, and meets those that lie apart as a best match does.
   constexpr float kMaxSquaredDistanceRatio = 1.5F;
-  if (query.goal != SearchGoal::kBestMatch) return query;
-  const float distance = std::max(1 - hits.get_best_score(), 0.0F);
-  query.min_score = std::max(query.min_score, 1 - kMaxSquaredDistanceRatio * distance);
+  return 1 - kMaxSquaredDistanceRatio * std::max(1 - hits.get_best_score(), 0.0F);
+}
+
+// Returns `query`, with that min_score if its goal is kBestMatch.
+inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
+  if (query.goal == SearchGoal::kBestMatch)
+    query.min_score = std::max(query.min_score, get_min_match_score(hits));
   return query;
 }
 

@@ -124,11 +124,6 @@ inline bool GraphWalk::LayerState::add_visited_node(std::uint32_t index, float c
   return true;
 }
 
-void GraphWalk::scan_upper_layer(std::size_t layer_index) {
-  LayerState& state = states_[layer_index];
-  if (&state > bottom_ && &state < top_) scan_layer(state, state.node_count);
-}
-
 void GraphWalk::scan_layer(LayerState& state, std::uint32_t slot_count) {
   score_all_slots(state);
   const std::uint32_t first_slot = state.visited_count;
@@ -206,8 +201,7 @@ inline GraphWalk::ExpansionRule GraphWalk::make_rule(const LayerState& state) co
           : std::min(max_edge_length,
                      std::max({kLongEdgeFactor * state.cubed_length_sum / state.squared_length_sum,
                                kDiameterFactor * limits_.max_radius, limits_.long_edge_length}));
-  const float expanded_distance =
-      std::max(&state == bottom_ ? limits_.expanded_distance : 0, limits_.covered_distance);
+  const float expanded_distance = &state == bottom_ ? limits_.expanded_distance : 0;
   return {bound,
           limits_.margin,
           limits_.radius_weight,

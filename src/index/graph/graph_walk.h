@@ -31,7 +31,6 @@ struct WalkLimits {
   float expanded_distance = 0;
   // The nodes of the bottom layer up to this distance are reached, even if they are not expanded.
   float reached_distance = 0;
-  float covered_distance = 0;        // Like expanded_distance, for every layer.
   bool follows_nearest_node = true;  // Raises the bound to the distance of the nearest node.
 };
 
@@ -54,8 +53,6 @@ class GraphWalk {
   void set_limits(const WalkLimits& limits) { limits_ = limits; }
   // Scores the bottom layer's nodes added_indexes[begin, end), and queues the near ones.
   void scan_added_nodes(std::uint32_t begin, std::uint32_t end);
-  // Likewise for a whole upper layer. Has no effect unless start_search descended through it.
-  void scan_upper_layer(std::size_t layer_index);
 
   // The next step issues these prefetches together with its own.
   simd::PrefetchBatch& get_prefetch_batch() { return prefetches_; }
@@ -83,10 +80,6 @@ class GraphWalk {
     return (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
   }
   float get_nearest_distance() const { return nearest_distance_; }
-  // Of the bottom layer's reached nodes. Short edges hardly affect it.
-  float get_mean_edge_length() const {
-    return bottom_->cubed_length_sum / bottom_->squared_length_sum;
-  }
   // These count from start_search, over all layers.
   std::size_t get_distance_count() const { return distance_count_; }
   std::size_t get_scanned_count() const { return scanned_count_; }  // Not part of the above.

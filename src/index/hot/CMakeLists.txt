@@ -1,2 +1,3 @@
-kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index absl::inlined_vector TEST_DEPENDS kestrel_dataset)
+kestrel_add_library(hot DEPENDS kestrel_cells kestrel_graph kestrel_index absl::inlined_vector
+                    TEST_DEPENDS kestrel_dataset)
 target_compile_options(kestrel_hot PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno)

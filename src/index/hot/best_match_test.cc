@@ -1,7 +1,4 @@
 // Best matches that the calibrated margin of a graph search does not lead to.
-#include <set>
-
-#include "index/hot/graph_search.h"
 #include "index/hot/snapshot_file.h"
 #include "support/background_dataset.h"
 #include "support/hot_index_fixture.h"
@@ -62,68 +59,24 @@ TEST_F(BestMatchTest, ReachesFarGroupsIfPhotosDifferTowardTheQuery) {
   EXPECT_GT(dataset::compute_recall(data_, expected, actual), 0.95);
 }
 
-// No edge of any layer leads to a match, and the calibration scans no layer.
-TEST_F(BestMatchTest, ScanOfAnUpperLayerFindsAMatchWithoutIncomingEdges) {
-  constexpr std::size_t kMatchCount = 20;
-  ASSERT_OK(build_snapshot(dataset::make_background_dataset(12'000, 0, 0).rows, snapshot_path_,
-                           kThreadCount));
-  const auto data = std::make_unique<IndexData>();
-  ASSERT_OK(read_snapshot_file(snapshot_path_, *data));
-  auto& layers = data->graph.layers;
-  std::array<std::set<std::uint32_t>, 2> match_indexes;  // By layer.
-  for (std::uint32_t index = 0; match_indexes[1].size() < kMatchCount; ++index) {
-    ASSERT_LT(index, layers[1].nodes.size());
-    if (layers[1].nodes[index].state == graph::NodeState::kPromoted) continue;
-    match_indexes[1].insert(index);
-    match_indexes[0].insert(layers[1].nodes[index].payload);
-  }
-  for (const std::size_t layer_index : {0, 1}) {
-    graph::Layer& layer = layers[layer_index];
-    for (std::uint32_t index = 0; index < layer.nodes.size(); ++index) {
-      std::vector<std::uint32_t> targets = layer.get_edges(index);
-      std::erase_if(targets,
-                    [&](auto target) { return match_indexes[layer_index].contains(target); });
-      layer.set_edges(index, targets);
-    }
-  }
-  for (const std::uint32_t index : match_indexes[0]) {
-    const simd::Int8Vector& code = layers[0].vectors[index];
-    query_.vector = dataset::decode_unit_vector(encode_half_vector(simd::dequantize_vector(code)));
-    const index::Scorer scorer(query_.vector);
-    index::HitCollector hits(query_.limit, query_.group_by_product);
-    RowMatcher matcher(*data, query_, scorer, hits);
-    const Calibration calibration = Calibration::make_uniform();
-    ASSERT_TRUE(GraphSearch(matcher, calibration, /*match_effort=*/1).run_until(INT64_MAX));
-    EXPECT_GT(hits.get_best_score(), 0.99) << "index=" << index;
-  }
-}
-
-TEST_F(BestMatchTest, PlantedMatchesLengthenTheWalkOfASparseGraph) {
-  constexpr std::size_t kInDegree = 1;
-  generate_rows(24'000, "clustered");
-  data_.queries.clear();
-  for (ImageRow& row : data_.rows) {
-    row.product_id = row.image_id;
-    if (row.position <= 1000)
-      data_.queries.push_back(add_offset(decode_half_vector(row.vector), 0, 0.1));
-  }
+TEST_F(BestMatchTest, FindsAMatchThatNoEdgeLeadsTo) {
+  data_ = dataset::make_background_dataset(40'000, 100, 0.5);
   ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount));
   auto data = std::make_unique<IndexData>();
   ASSERT_OK(read_snapshot_file(snapshot_path_, *data));
   graph::Layer& layer = data->graph.layers[0];
   for (std::uint32_t index = 0; index < layer.nodes.size(); ++index) {
     std::vector<std::uint32_t> targets = layer.get_edges(index);
-    std::erase_if(targets, [&](auto target) {
-      return target % 4 == 0 && layer.nodes[target].in_degree > kInDegree;
+    std::erase_if(targets, [&](std::uint32_t target) {
+      return data->get_vector_rows({target, 0}).newest_row < data_.queries.size();
     });
     layer.set_edges(index, targets);
   }
-  std::atomic<float>& match_effort = data->match_effort;
   index_ = std::make_unique<HotIndex>(std::move(data));
   const auto search = [&](const Vector& vector, float) { return search_vector(vector); };
-  const std::size_t miss_count = dataset::count_missed_matches(data_, search);
-  EXPECT_GT(match_effort.exchange(1), 1);
-  EXPECT_LT(miss_count, dataset::count_missed_matches(data_, search));
+  EXPECT_LE(dataset::count_missed_matches(data_, search), 1);
+  query_.goal = index::SearchGoal::kHits;
+  EXPECT_GT(dataset::count_missed_matches(data_, search), 10);
 }
 
 }  // namespace

@@ -2,40 +2,29 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "index/hot/graph_search.h"
 #include "index/hot/row_scanner.h"
-#include "index/hot/search_planner.h"
 
 namespace kestrel::hot {
 namespace {
 
 struct SampleKind {
-  // The weight of an unrelated photo is log-uniform in this range. Infinity means a random vector.
+  // The weight of an unrelated photo is log-uniform in this range.
   float min_weight;
   float max_weight;
   // Leaves room for the sampling error, for queries unlike the samples and for routing.
   float max_miss_share;
 };
-// A mixture of two photos is harder than most real queries, and a stored photo is easier. A random
-// vector has its hits in many partitions, each of which searches under a tighter bound than here.
-constexpr std::array<SampleKind, 6> kKinds = {{{0, 0, 0.018F},
-                                               {0.03F, 0.3F, 0.02F},
-                                               {0, 0, 0.018F},
-                                               {0.3F, 1, 0.024F},
-                                               {1, 1, 0.024F},
-                                               {INFINITY, INFINITY, 0.012F}}};
+// A mixture of two photos is harder than most real queries, and a stored photo is easier.
+constexpr std::array<SampleKind, 5> kKinds = {
+    {{0, 0, 0.018F}, {0.03F, 0.3F, 0.02F}, {0, 0, 0.018F}, {0.3F, 1, 0.024F}, {1, 1, 0.024F}}};
 
+// A walk with a higher margin would cost more than a scan.
 constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {
-    0.06F, 0.08F, 0.1F, 0.12F, 0.14F, 0.16F, 0.18F, 0.205F, 0.235F, 0.27F, 0.31F, 0.36F, 0.42F};
-constexpr std::array<std::uint8_t, CalibrationSample::kLayerChoiceCount> kScannedLayers = {
-    graph::kLayerCount, 3, 2, 1};
-// A higher margin costs too much to serve the few near queries that need it.
-constexpr std::size_t kMaxNearStep = 9;
-constexpr float kMaxNearMargin = kMargins[kMaxNearStep];
+    0.06F, 0.08F, 0.1F, 0.12F, 0.14F, 0.16F, 0.18F, 0.205F, 0.235F, 0.27F};
 // The work of a search grows exponentially with its margin, at a rate that this one measures.
 constexpr float kProbedMargin = 0.18F;
 // Work up to this costs less than the search's messages, so it is not worth saving.
@@ -45,13 +34,13 @@ constexpr std::uint32_t kLimit = index::kCalibratedLimit;
 // A result that lacks over half of its hits is useless, so its misses count this many times.
 constexpr std::size_t kFailureWeight = 4;
 constexpr float kTieTolerance = 1e-5F;
-constexpr std::size_t kSampleCount = 600;
+constexpr std::size_t kSampleCount = 500;
 // A build this large takes more samples, because its searches have less recall to spare.
 constexpr std::size_t kMinLargeRowCount = 2'000'000;
-constexpr std::size_t kLargeSampleCount = 1800;
+constexpr std::size_t kLargeSampleCount = 1500;
 constexpr std::size_t kSamplesPerScan = 18;
 // A bin uses its own samples, and further ones up to this fraction of all.
-constexpr std::size_t kSamplesPerWindowSample = 6;
+constexpr std::size_t kSamplesPerWindowSample = 5;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 16;
 // An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
@@ -64,14 +53,8 @@ constexpr double kMissesPerMissingQuery = 3;
 constexpr std::uint32_t kMinNodesPerSample = 32;
 constexpr std::uint32_t kSamplesPerAddedNodes = kSampleCount;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
-// A small index scans a layer only because that costs little. Beyond this multiple of its nodes,
-// the scan remains only if the samples need it.
-constexpr std::uint32_t kMaxGrowthUnderInitialScans = 4;
 // A selection costs more than a sample of a small index, so it waits for this fraction of new ones.
 constexpr std::size_t kSamplesPerNewSample = 32;
-constexpr std::size_t kSamplesPerPlantedRow = 3;
-// In a smaller index, the planner replaces any walk beyond the ordinary one with a scan.
-constexpr std::size_t kMinPlantedRowCount = 8192;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
@@ -93,7 +76,7 @@ struct ExactSearch {
   ExactSearch(const IndexData& data, const SampleQuery& sample_query)
       : sample(sample_query),
         budget(index::make_limited_budget(get_max_work(data))),
-        matcher(data, query, scorer, hits) {}
+        matcher(data, query, hits) {}
 
   const SampleQuery sample;
   index::WorkBudget budget;
@@ -105,14 +88,12 @@ struct ExactSearch {
                                  .excluded_product_ids = {&sample.excluded_product_id, 1},
                                  .includes_delisted = true,
                                  .budget = &budget};
-  const index::Scorer scorer{query.vector};
   index::HitCollector hits{query.limit, query.group_by_product};
   RowMatcher matcher;
 };
 
 CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
   if (exact.matcher.is_stopped() || !exact.hits.is_full()) return {};
-  const index::Scorer& scorer = exact.scorer;
   const index::WorkUnits max_work = get_max_work(data);
   index::SearchQuery query = exact.query;
   query.budget = nullptr;
@@ -122,7 +103,7 @@ CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
   std::size_t distance_count = 0;
   const auto search_hits = [&](const Calibration& calibration) {
     index::HitCollector hits(query.limit, query.group_by_product);
-    RowMatcher matcher(data, query, scorer, hits);
+    RowMatcher matcher(data, query, hits);
     GraphSearch search(matcher, calibration);
     search.run_until(max_work);
     distance_count = search.get_visited_count();
@@ -131,25 +112,20 @@ CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
   CalibrationSample sample{};
   search_hits(Calibration::make_uniform(kProbedMargin));
   sample.probed_distance_count = distance_count;
-  // A higher margin or a lower layer is assumed to miss no more.
-  for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
-    for (std::size_t step = 0; step < kMargins.size(); ++step) {
-      if (choice > 0 && sample.miss_counts[choice - 1][step] == 0) break;
-      const std::vector<index::Hit> hits =
-          search_hits(Calibration::make_uniform(kMargins[step], kScannedLayers[choice]));
-      const std::size_t found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
-        return hit.score >= expected.back().score - kTieTolerance;
-      });
-      if (choice + step == 0) {
-        sample.bound = get_max_distance(hits.back().score);
-        sample.min_distance_count = distance_count;
-      }
-      if (choice == 0) sample.sufficient_distance_count = distance_count;
-      if (found_count >= expected.size()) break;
-      const std::size_t miss_count = expected.size() - found_count;
-      sample.miss_counts[choice][step] =
-          miss_count * (miss_count > found_count ? kFailureWeight : 1);
+  // A higher margin is assumed to miss no more.
+  for (std::size_t step = 0; step < kMargins.size(); ++step) {
+    const std::vector<index::Hit> hits = search_hits(Calibration::make_uniform(kMargins[step]));
+    const std::size_t found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
+      return hit.score >= expected.back().score - kTieTolerance;
+    });
+    if (step == 0) {
+      sample.bound = exact.matcher.get_max_distance(hits.back().score);
+      sample.min_distance_count = distance_count;
     }
+    sample.sufficient_distance_count = distance_count;
+    if (found_count >= expected.size()) break;
+    const std::size_t miss_count = expected.size() - found_count;
+    sample.miss_counts[step] = miss_count * (miss_count > found_count ? kFailureWeight : 1);
   }
   return sample;
 }
@@ -168,11 +144,7 @@ std::optional<SampleQuery> draw_query(const IndexData& data, RowRange rows,
   SampleQuery query{get_row_vector(data, *drawn_row), (*drawn_row)[kProductId],
                     data.rows.read_field(rows.end - 1, kPosition), kind};
   std::array<double, kDimension> components{};
-  if (std::isinf(kind.min_weight)) {
-    for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      components[axis] = std::popcount(mix_bits(sample_index * kDimension + axis)) - 32;
-    }
-  } else if (kind.min_weight > 0) {
+  if (kind.min_weight > 0) {
     const double fraction = static_cast<double>(mix_bits(~sample_index)) * 0x1p-64;
     const double weight = kind.min_weight * std::pow(kind.max_weight / kind.min_weight, fraction);
     std::ranges::transform(query.vector, get_row_vector(data, *other_row), components.begin(),
@@ -206,26 +178,18 @@ std::vector<CalibrationSample> measure_samples(const IndexData& data, RowRange r
 }
 
 // Returns the margin at which the misses exceed the target by `deviation_count` standard
-// deviations. Interpolates, so that sampling noise moves the result only a little. Returns more
-// than the last margin, by the excess share of misses, if none suffices.
-float select_margin(std::span<const CalibrationSample> samples, std::size_t choice,
-                    double deviation_count) {
+// deviations. Interpolates, so that sampling noise moves the result only a little. Returns
+// infinity if none suffices.
+float select_margin(std::span<const CalibrationSample> samples, double deviation_count) {
   if (samples.empty()) return kMargins[0];
   double max_miss_count = 0;
   for (const CalibrationSample& sample : samples) max_miss_count += sample.max_miss_count;
   max_miss_count *= std::max(1.0 * kMinSampleCount / samples.size(), 1.0);
   max_miss_count += deviation_count * std::sqrt(kMissesPerMissingQuery * max_miss_count);
-  // Misses that remain at the highest near margin must not make every search pay for it.
-  double remaining_count = 0;
-  for (const CalibrationSample& sample : samples) {
-    if (std::isfinite(sample.min_weight))
-      remaining_count += sample.miss_counts.back()[kMaxNearStep];
-  }
-  max_miss_count = std::max(max_miss_count, remaining_count + max_miss_count / 2);
   double previous_count = 0;
   for (std::size_t step = 0; step < kMargins.size(); ++step) {
     double miss_count = 0;
-    for (const CalibrationSample& sample : samples) miss_count += sample.miss_counts[choice][step];
+    for (const CalibrationSample& sample : samples) miss_count += sample.miss_counts[step];
     if (miss_count <= max_miss_count) {
       if (step == 0) return kMargins[0];
       return std::lerp(kMargins[step], kMargins[step - 1],
@@ -233,10 +197,9 @@ float select_margin(std::span<const CalibrationSample> samples, std::size_t choi
     }
     previous_count = miss_count;
   }
-  return kMargins.back() + (previous_count - max_miss_count) / (kLimit * samples.size());
+  return INFINITY;
 }
 
-// Sets one bin to the cheapest settings that suffice. Requires that the higher bins are set.
 void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
                    double deviation_count, std::size_t bin, Calibration& calibration) {
   double graph_work = 0;
@@ -245,47 +208,24 @@ void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
     graph_work += 1.0 * kWalkCostPerDistance * sample.min_distance_count / samples.size();
     probed_work += 1.0 * kWalkCostPerDistance * sample.probed_distance_count / samples.size();
   }
-  // Easy samples must not hide the misses of the means of two photos, or of random vectors.
-  std::ranges::sort(samples, {}, &CalibrationSample::min_weight);
-  const auto select_kind = [&](float min_weight) -> std::span<const CalibrationSample> {
-    return {std::ranges::lower_bound(samples, min_weight, {}, &CalibrationSample::min_weight),
-            std::ranges::upper_bound(samples, min_weight, {}, &CalibrationSample::min_weight)};
-  };
+  // Easy samples must not hide the misses of the means of two photos.
+  const std::span means(samples.begin(), std::partition(samples.begin(), samples.end(),
+                                                        [](const CalibrationSample& sample) {
+                                                          return sample.min_weight == 1;
+                                                        }));
+  const float margin =
+      std::max(select_margin(samples, deviation_count), select_margin(means, deviation_count + 1));
   const double margin_per_doubling =
       (kProbedMargin - kMargins[0]) / std::log2(std::max(probed_work / graph_work, 1.1));
   // In a small index it stays far below the work at which the planner scans instead.
   const double negligible_work =
       std::min(kNegligibleWork, 1.0 * data.get_bottom_layer().get_node_count() * kScannedNodeCost /
                                     kScanWorkPerNegligibleWork);
-  const bool is_near = bin <= Calibration::convert_to_bin(calibration.near_distance);
-  const auto get_scan_work = [&](std::size_t choice) -> double {
-    return choice == 0 ? 0
-                       : data.graph.layers[kScannedLayers[choice]].nodes.size() * kScannedNodeCost;
-  };
-  // A query unlike the samples may lie between clusters at any bound. So a cheap search keeps the
-  // scan of the next bin, and uses the margin that costs little.
-  std::size_t choice = 0;
-  while (bin + 1 < Calibration::kBinCount &&
-         kScannedLayers[choice] > calibration.scanned_layers[bin + 1] &&
-         graph_work + get_scan_work(choice + 1) < negligible_work) {
-    ++choice;
-  }
-  const float min_margin = std::min<float>(
-      kMargins[0] + margin_per_doubling * std::log2(negligible_work / graph_work), kMaxNearMargin);
-  // Among negligible costs, the choice that needs the lowest margin has the most to spare.
-  for (std::pair<double, float> min_cost(INFINITY, 0); choice < kScannedLayers.size(); ++choice) {
-    const float margin = std::max({select_margin(samples, choice, deviation_count),
-                                   select_margin(select_kind(1), choice, deviation_count + 1),
-                                   select_margin(select_kind(INFINITY), choice, deviation_count)});
-    const double work = graph_work * std::exp2((margin - kMargins[0]) / margin_per_doubling) +
-                        get_scan_work(choice);
-    const std::pair cost(std::max(work, negligible_work), margin);
-    if (cost >= min_cost) continue;
-    min_cost = cost;
-    calibration.margins[bin] =
-        std::clamp(margin, min_margin, is_near ? kMaxNearMargin : kMargins.back());
-    calibration.scanned_layers[bin] = kScannedLayers[choice];
-  }
+  // A query may be harder than the samples, so a cheap search uses the margin that costs little.
+  const float cheap_margin =
+      kMargins[0] + margin_per_doubling * std::log2(negligible_work / graph_work);
+  calibration.margins[bin] = std::min(std::max(margin, cheap_margin), kMargins.back());
+  calibration.scan_flags[bin] = std::isinf(margin) ? 1 : 0;
 }
 
 Calibration select_calibration(const IndexData& data, std::vector<CalibrationSample> samples,
@@ -318,50 +258,7 @@ Calibration select_calibration(const IndexData& data, std::vector<CalibrationSam
     calibrate_bin(data, std::span(samples).first(std::max(own_count, window_size)), deviation_count,
                   bin, calibration);
   }
-  // A search that has missed its own cluster has a higher bound than its bin's.
-  std::inclusive_scan(calibration.scanned_layers.begin(), calibration.scanned_layers.end(),
-                      calibration.scanned_layers.begin(), std::ranges::min);
   return calibration;
-}
-
-// Leaves out the deleted and evicted rows that it draws.
-std::vector<Vector> draw_planted_rows(const IndexData& data, std::size_t seed) {
-  const RowRange rows{data.first_row, data.rows.size()};
-  std::vector<Vector> vectors;
-  if (rows.size() < kMinPlantedRowCount) return vectors;
-  for (std::size_t index = 0; index < index::kPlantedRowCount; ++index) {
-    const std::uint32_t row_index = rows.begin + mix_bits(mix_bits(seed) + index) % rows.size();
-    if (data.is_removed(row_index) ||
-        data.states.is_masked(row_index, index::ReadView().read_position)) {
-      continue;
-    }
-    const Vector vector = get_row_vector(data, data.rows.read_row(row_index));
-    const std::vector<double> components(vector.begin(), vector.end());
-    vectors.push_back(normalize_vector(components).value_or(vector));
-  }
-  return vectors;
-}
-
-index::PlantedRow plant_row(const IndexData& data, std::span<const Vector> rows,
-                            std::size_t row_index) {
-  const LogPosition read_position = data.rows.read_field(data.rows.size() - 1, kPosition);
-  const auto run_search = [&](index::SearchQuery query, float match_effort,
-                              index::SearchTarget& target, index::HitCollector& hits) {
-    query.view.read_position = read_position;
-    index::SearchStatistics statistics;
-    search_index(data, query, data.calibration.load(), match_effort, target, hits, statistics);
-  };
-  const auto read_vector = [&](const index::Hit& hit) {
-    std::optional<Vector> vector;
-    data.rows_by_image.visit_candidates(hash_id(hit.image_id), [&](std::uint32_t index) {
-      if (data.is_removed(index) || data.rows.read_field(index, kPosition) != hit.position)
-        return true;
-      vector = get_row_vector(data, data.rows.read_row(index));
-      return false;
-    });
-    return vector;
-  };
-  return index::plant_row(rows, row_index, get_max_work(data), run_search, read_vector);
 }
 
 }  // namespace
@@ -382,22 +279,7 @@ OnlineCalibrator::OnlineCalibrator(IndexData& data)
       initial_calibration_(data.calibration.load()),
       initial_row_count_(data.rows.size()),
       initial_node_count_(data.get_bottom_layer().linked_count),
-      sampled_node_count_(initial_node_count_) {
-  const std::vector<Vector> rows = draw_planted_rows(data, 0);
-  for (std::size_t index = 0; index < rows.size(); ++index)
-    planted_rows_.push_back(plant_row(data, rows, index));
-  data.match_effort = index::select_match_effort(planted_rows_);
-}
-
-void OnlineCalibrator::update_match_effort(std::size_t sample_index) {
-  const std::vector<Vector> rows = draw_planted_rows(data_, sample_index + 1);
-  if (rows.empty()) return;
-  const index::PlantedRow planted_row = plant_row(data_, rows, 0);
-  const std::lock_guard lock(mutex_);
-  planted_rows_.push_back(planted_row);
-  if (planted_rows_.size() > index::kPlantedRowCount) planted_rows_.erase(planted_rows_.begin());
-  data_.match_effort = index::select_match_effort(planted_rows_);
-}
+      sampled_node_count_(initial_node_count_) {}
 
 void OnlineCalibrator::update_calibration() {
   std::unique_lock lock(mutex_);
@@ -414,7 +296,6 @@ void OnlineCalibrator::update_calibration() {
   sampled_node_count_ += interval;
   const std::size_t sample_index = sample_count_++;
   lock.unlock();
-  if (sample_index % kSamplesPerPlantedRow == 0) update_match_effort(sample_index);
   std::vector<CalibrationSample> samples = measure_samples(data_, rows, sample_index, 1);
   if (samples.empty()) return;
   samples[0].node_count = node_count;
@@ -434,9 +315,7 @@ void OnlineCalibrator::update_calibration() {
       select_calibration(data_, {recent_samples_.begin(), recent_samples_.end()}, deviation_count);
   for (std::size_t bin = 0; bin < Calibration::kBinCount; ++bin) {
     selected.margins[bin] = std::max(selected.margins[bin], initial_calibration_.margins[bin]);
-    if (node_count > kMaxGrowthUnderInitialScans * initial_node_count_) continue;
-    selected.scanned_layers[bin] =
-        std::min(selected.scanned_layers[bin], initial_calibration_.scanned_layers[bin]);
+    selected.scan_flags[bin] |= initial_calibration_.scan_flags[bin];
   }
   if (rows.begin - first_row > rows.size()) {
     selected.distance_count = initial_calibration_.distance_count;

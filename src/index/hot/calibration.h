@@ -1,25 +1,22 @@
 // Derives the Calibration of an index from its own rows.
 //
-// A sample is a query that the index has not seen: a stored photo without its product, that photo
-// moved towards an unrelated one, or a random vector. It is searched exhaustively, and then with
-// ascending margins. Each bin gets the cheapest scanned layer and margin at which the samples
-// with the most similar bounds reach the target recall. Delisted rows count, because a
-// relisting causes no new sample.
+// A sample is a query that the index has not seen: a stored photo without its product, or that
+// photo moved towards an unrelated one. It is searched exhaustively, and then with ascending
+// margins. Each bin gets the lowest margin at which the samples with the most similar bounds reach
+// the target recall. Delisted rows count, because a relisting causes no new sample.
 #pragma once
 
 #include <deque>
 #include <mutex>
 
-#include "index/common/planted_matches.h"
 #include "index/hot/index_data.h"
 
 namespace kestrel::hot {
 
 struct CalibrationSample {
-  static constexpr std::size_t kLayerChoiceCount = 4;
-  static constexpr std::size_t kMarginCount = 13;
+  static constexpr std::size_t kMarginCount = 10;
 
-  std::array<std::array<std::uint8_t, kMarginCount>, kLayerChoiceCount> miss_counts;
+  std::array<std::uint8_t, kMarginCount> miss_counts;
   float max_miss_count;      // Its share of the target.
   float min_weight;          // Of the unrelated photo, for its kind. 0 for a stored photo.
   std::uint32_t node_count;  // Of the index at the time.
@@ -34,8 +31,7 @@ struct CalibrationSample {
 void calibrate_index(IndexData& data, std::size_t thread_count);
 
 // Keeps data.calibration sufficient for the rows that are added after its construction, which may
-// differ from the earlier ones. Also sets data.match_effort from planted matches, at its
-// construction and as rows are added. Borrows `data`. Thread-safe.
+// differ from the earlier ones. Borrows `data`. Thread-safe.
 class OnlineCalibrator {
  public:
   explicit OnlineCalibrator(IndexData& data);
@@ -45,8 +41,6 @@ class OnlineCalibrator {
   void update_calibration();
 
  private:
-  void update_match_effort(std::size_t sample_index);
-
   IndexData& data_;
   const Calibration initial_calibration_;
   const std::uint32_t initial_row_count_;
@@ -56,7 +50,6 @@ class OnlineCalibrator {
   std::size_t sample_count_ = 0;
   std::size_t new_sample_count_ = 0;  // Since the last selection.
   std::deque<CalibrationSample> recent_samples_;
-  std::vector<index::PlantedRow> planted_rows_;  // The most recent ones.
 };
 
 }  // namespace kestrel::hot

@@ -32,7 +32,7 @@ TEST_F(DelistedCalibrationTest, SamplesABuildAndAnUncalibratedSnapshot) {
   EXPECT_GT(data->calibration.load().near_distance, 0);
 
   data->calibration.store(Calibration::make_uniform());  // As release 0.3.0 stored it.
-  ASSERT_OK(write_snapshot_file(*data, snapshot_path_));
+  ASSERT_OK(write_snapshot_file(*data, snapshot_path_, /*version=*/3));
   index_ = HotIndex::load_snapshot(snapshot_path_).value();
   EXPECT_TRUE(has_usable_samples());
 }
@@ -43,7 +43,7 @@ TEST_F(DelistedCalibrationTest, LoadSharesTheSamplesAmongItsThreads) {
     ::clock_gettime(clock_id, &time);
     return time.tv_sec + time.tv_nsec * 1e-9;
   };
-  ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount));
+  ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount, {}, /*version=*/3));
   const double process_start_s = get_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID);
   const double thread_start_s = get_cpu_time_s(CLOCK_THREAD_CPUTIME_ID);
   ASSERT_OK(HotIndex::load_snapshot(snapshot_path_, /*thread_count=*/16));

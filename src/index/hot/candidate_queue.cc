@@ -12,9 +12,6 @@ constexpr std::size_t kMaxStartedCount = 12;  // Per step.
 
 constexpr float kNoScore = -std::numeric_limits<float>::infinity();
 
-// Returns the highest score of a row whose 8-bit code has this cosine.
-float get_max_refined_cosine(float cosine) { return cosine + get_max_code_error(cosine); }
-
 float find_max_lane(simd::MemberFloats values) {
   return std::max(std::max(values[0], values[1]), std::max(values[2], values[3]));
 }
@@ -24,6 +21,10 @@ float find_max_lane(simd::MemberFloats values) {
 CandidateQueue::CandidateQueue(RowMatcher& matcher, simd::PrefetchBatch& prefetches)
     : matcher_(matcher), data_(matcher.get_data()), prefetches_(prefetches) {
   clear_buffers();
+}
+
+inline float CandidateQueue::get_max_refined_cosine(float cosine) const {
+  return cosine + matcher_.get_max_code_error(cosine);
 }
 
 void CandidateQueue::clear_buffers() {
@@ -61,7 +62,7 @@ float CandidateQueue::add_members(std::uint32_t node_index) {
   member_count_ += scales.size();
   // The rows of an irregular vector may differ from it by twice the error of their code.
   const float min_irregular_score =
-      matcher_.get_score_bound() - 3 * get_max_code_error(matcher_.get_score_bound());
+      matcher_.get_score_bound() - 3 * matcher_.get_max_code_error(matcher_.get_score_bound());
   float best_cosine = -1;
   for (std::uint32_t first = 0; first < scales.size(); first += simd::kMembersPerEstimate) {
     auto [expected_scores, max_scores] = estimate_member_scores(matcher_, node_index, group, first);
@@ -139,6 +140,7 @@ void CandidateQueue::start_candidates(float min_score) {
     if (candidate.max_score < score_bound) continue;
     data_.rows.prefetch_block(candidate.best_row, prefetches_);
     data_.states.prefetch_row(candidate.best_row, prefetches_);
+    matcher_.get_filter().prefetch_attribute_run(candidate.best_row);
     buffers_->started.push_back(candidate);
     ++count;
   }
@@ -150,6 +152,7 @@ void CandidateQueue::prefetch_fields(const Candidate& candidate) const {
   const std::uint32_t merchant_index = data_.rows.read_field(row_index, kMerchantIndex);
   prefetches_.add_address(&data_.merchant_ordinals[merchant_index]);
   data_.merchants.prefetch_key(merchant_index, prefetches_);
+  matcher_.get_filter().prefetch_attributes(row_index);
   const VectorId id = candidate.first_id;
   if (!data_.is_group(id.node_index)) {
     prefetches_.add_address(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);

@@ -43,6 +43,8 @@ class CandidateQueue {
     CountedVector<Candidate> started;
   };
 
+  // Returns the highest score of a row whose 8-bit code has this cosine.
+  float get_max_refined_cosine(float cosine) const;
   void clear_buffers();
   float add_members(std::uint32_t node_index);
   bool has_row_in_range(VectorRows rows) const;

@@ -41,7 +41,8 @@ class DataShapesTest : public HotIndexFixture {
                           .vector = encode_half_vector(vector)});
   }
 
-  // Bypasses the planner, whose scan of so small an index would hide the faults of the graph.
+  // Bypasses the planner wherever the calibration vouches for the walk. Its scan of so small an
+  // index would hide the faults of the graph.
   void expect_recall(std::size_t built_count) {
     SCOPED_TRACE(testing::Message() << "built_count=" << built_count);
     create_index(built_count);
@@ -50,11 +51,11 @@ class DataShapesTest : public HotIndexFixture {
 
   std::vector<index::Hit> search_graph(const Vector& vector, const Calibration& calibration) {
     query_.vector = vector;
-    const index::Scorer scorer(vector);
     index::HitCollector hits(query_.limit, query_.group_by_product);
-    RowMatcher matcher(index_->get_data(), query_, scorer, hits);
-    EXPECT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
-    return hits.get_hits();
+    RowMatcher matcher(index_->get_data(), query_, hits);
+    GraphSearch search(matcher, calibration, query_.effort);
+    EXPECT_TRUE(search.run_until(UINT64_MAX));
+    return search.needs_scan() ? search_vector(vector) : hits.get_hits();
   }
 
   double measure_graph_recall(const Calibration& calibration) {
@@ -188,8 +189,7 @@ TEST_F(DataShapesTest, FindsTheOnlyRowWithinAnotherPartitionsBoundInUnstructured
       hits.add_hit({.product_id = data_.rows.size() + other, .score = expected[rank][1].score});
     }
     query_.vector = data_.queries[rank];
-    const index::Scorer scorer(query_.vector);
-    RowMatcher matcher(index_->get_data(), query_, scorer, hits);
+    RowMatcher matcher(index_->get_data(), query_, hits);
     ASSERT_TRUE(GraphSearch(matcher, index_->get_data().calibration.load()).run_until(UINT64_MAX));
     found_count += hits.get_hits()[0].product_id == expected[rank][0].product_id ? 1 : 0;
   }

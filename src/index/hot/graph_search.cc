@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "index/common/search_goal.h"
-
 namespace kestrel::hot {
 namespace {
 
@@ -47,20 +45,13 @@ constexpr float kMinExpandedNeighborCount = 4.75F;
 constexpr float kMinCheckedNeighborCount = 3;  // The beam alone expands about this many.
 constexpr float kMaxExtension = 0.25F;
 constexpr int kBisectionStepCount = 9;
-// See compute_match_distance. journal/w5-match-on-another-background.md has the measurements.
-constexpr float kMatchEdgeWeight = 1.2F;
-constexpr float kMaxMatchEdgeLength = 1.4F;
-// See estimate_match_offset. The share of a radius rises from 0 to 1 between these mean gains.
-constexpr float kMaxUnalignedGain = 0.5F;
-constexpr float kAlignedGain = 0.75F;
-// See raise_match_effort. A step about doubles the work of a walk.
-constexpr index::WorkUnits kMaxRaisedWalkWork = 200'000;
-constexpr float kMatchEffortStep = 0.1F;
-constexpr float kLayerScanWorkPerWalkWork = 2;
+// A best hit within this share of the bound is a clear match: the walk has expanded the neighbors
+// of any nearer row. See journal/w5-match-on-another-background.md.
+constexpr float kMaxClearMatchShare = 0.55F;
+// Above this, most products' photos differ in the query's direction, so centroids do not lead to
+// hits.
+constexpr float kMaxMeanGain = 0.5F;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
-// See predict_remaining_work. A walk costs as much as a scan if it expands about 3% of the nodes.
-constexpr std::size_t kMaxSampledNodeCount = 1024;
-constexpr std::size_t kNodesPerSampledNode = 32;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
 constexpr std::size_t kMaxBufferBytesPerWorkUnit = 4;
@@ -82,10 +73,10 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort)
+GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort)
     : matcher_(matcher),
       queue_(matcher, walk_->get_prefetch_batch()),
-      match_effort_(match_effort),
+      effort_(effort),
       calibration_(calibration),
       is_secondary_(matcher.get_collector().is_full() &&
                     matcher.get_query().limit >= kFullMarginNodeCount),
@@ -97,8 +88,8 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, fl
   group_beam_.fill(INFINITY);
   update_weights();
   update_limits();
-  const auto distance_count = static_cast<std::size_t>(calibration.distance_count *
-                                                       std::min(matcher.get_query().effort, 1.0F));
+  const auto distance_count =
+      static_cast<std::size_t>(calibration.distance_count * std::min(effort, 1.0F));
   beam_width_ = std::clamp(
       distance_count / (is_secondary_ ? kDistancesPerSecondaryBeamNode : kDistancesPerBeamNode),
       kMinBeamWidth, kMaxBeamWidth);
@@ -126,27 +117,19 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
   return has_converged;
 }
 
-index::WorkUnits GraphSearch::predict_remaining_work() {
-  if (!std::isfinite(limits_.bound)) return 0;
-  const graph::Layer& layer = matcher_.get_data().get_bottom_layer();
-  const std::size_t node_count = layer.nodes.size();
-  const std::size_t sample_count =
-      std::min(kMaxSampledNodeCount, node_count / kNodesPerSampledNode + 1);
-  std::array<float, kMaxSampledNodeCount> cosines;  // NaN for a free slot, which counts as far.
-  for (std::size_t rank = 0; rank < sample_count; ++rank) {
-    layer.compute_cosines(matcher_.get_components(), rank * node_count / sample_count,
-                          {&cosines[rank], 1});
-  }
-  matcher_.charge_work(sample_count * kVisitedNodeCost);
-  const float edge_length = std::min(walk_->get_mean_edge_length(), limits_.bound);
-  const float min_cosine = graph::convert_to_cosine(std::max(
-      limits_.covered_distance,
-      limits_.bound + limits_.radius_weight * limits_.max_radius + limits_.margin * edge_length));
-  const std::size_t near_count = std::count_if(cosines.begin(), cosines.begin() + sample_count,
-                                               [=](float cosine) { return cosine > min_cosine; });
-  const std::size_t hop_count = near_count * node_count / sample_count;
-  const std::size_t past_count = walk_->get_hop_count();
-  return (hop_count - std::min(hop_count, past_count)) * charged_work_ / (past_count + 1);
+bool GraphSearch::needs_scan() const {
+  // The largest gain is often that of the query's own photo, and does not count.
+  const float mean_gain = (gain_sum_ - max_gain_) / std::max(opened_group_count_ - 1.0F, 1.0F);
+  return mean_gain > kMaxMeanGain ||
+         (std::isfinite(limits_.bound) && calibration_.needs_scan(limits_.bound)) ||
+         calibration_.is_far(std::min(limits_.bound, get_nearest_distance()));
+}
+
+float GraphSearch::get_sufficient_best_score() const {
+  // The walk has opened only the groups of may_hold_hit.
+  const float distance = std::min(kMaxClearMatchShare * limits_.bound,
+                                  limits_.bound - (1 - high_gain_) * max_reached_radius_);
+  return distance > 0 ? graph::convert_to_cosine(distance) : INFINITY;
 }
 
 bool GraphSearch::run_step() {
@@ -174,8 +157,7 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
-         scan_upper_layer() || extend_walk() || start_match_walk() || scan_match_layer() ||
-         raise_match_effort();
+         extend_walk();
 }
 
 void GraphSearch::add_reached_nodes() {
@@ -203,8 +185,7 @@ void GraphSearch::add_reached_nodes() {
 
 inline bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
   const float weight = group.distance <= group_beam_.back() ? 1 : high_gain_;
-  return group.distance - weight * group.radius < limits_.bound ||
-         group.distance - group.radius < best_hit_distance_;
+  return group.distance - weight * group.radius < limits_.bound;
 }
 
 bool GraphSearch::select_deferred_groups() {
@@ -223,14 +204,6 @@ bool GraphSearch::add_unlinked_nodes() {
   if (unlinked_begin_ == unlinked_end_) return false;
   const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerScan);
   walk_->scan_added_nodes(std::exchange(unlinked_begin_, end), end);
-  return true;
-}
-
-bool GraphSearch::scan_upper_layer() {
-  const std::uint8_t layer_index = calibration_.get_scanned_layer(limits_.bound);
-  if (layer_index >= scanned_layer_) return false;
-  scanned_layer_ = layer_index;
-  walk_->scan_upper_layer(layer_index);
   return true;
 }
 
@@ -291,7 +264,8 @@ void GraphSearch::update_weights() {
     int inner_count = 0;
     int total_inner_count = 0;
     const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
-    const float median_distance = hits.empty() ? 0 : get_max_distance(hits[hits.size() / 2].score);
+    const float median_distance =
+        hits.empty() ? 0 : matcher_.get_max_distance(hits[hits.size() / 2].score);
     int nearer_count = 0;
     int group_count = 0;
     float long_edge_length = 0;
@@ -324,7 +298,7 @@ void GraphSearch::update_weights() {
 // for a query unlike the calibration's samples, such as one at the center of a cluster.
 bool GraphSearch::extend_walk() {
   CountedVector<OpenedNode>& nodes = buffers_->near_nodes;
-  const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
+  const float min_count = kMinExpandedNeighborCount * std::min(effort_, 1.0F);
   if (expanded_distance_ > 0 || min_count < kMinCheckedNeighborCount || limits_.bound == INFINITY)
     return false;
   const std::size_t inner_count =
@@ -371,85 +345,11 @@ bool GraphSearch::extend_walk() {
   return run_step() || walk_->resume_search();
 }
 
-bool GraphSearch::start_match_walk() {
-  if (is_seeking_match_ || match_effort_ == 0) return false;
-  // Outside a tight cluster, a match is as far from other nodes as the query is.
-  match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
-  // If photos differ in the query's direction, the other hits need the full walk too.
-  if (estimate_match_offset() > 0) {
-    match_effort_ = std::max(match_effort_, matcher_.get_query().effort);
-  } else if (matcher_.get_query().goal == index::SearchGoal::kHits) {
-    return false;
-  }
-  is_seeking_match_ = true;
-  update_limits();
-  min_deferring_gain_ = 0;
-  select_deferred_groups();
-  return true;
-}
-
-// No edge may lead from the query's cluster to that of its match, but an upper layer covers them
-// all. A best hit far within the bound is a match already.
-bool GraphSearch::scan_match_layer() {
-  if (limits_.covered_distance <= limits_.bound) return false;
-  const auto& layers = matcher_.get_data().graph.layers;
-  const float max_work = kLayerScanWorkPerWalkWork * match_effort_ * match_effort_ * charged_work_;
-  for (std::uint8_t layer_index = 1; layer_index < scanned_layer_; ++layer_index) {
-    if (layers[layer_index].nodes.size() * kScannedNodeCost > max_work) continue;
-    scanned_layer_ = layer_index;
-    walk_->scan_upper_layer(layer_index);
-    return true;
-  }
-  return false;
-}
-
-// A query beside a tight cluster is unlike the planted ones, and needs the full rule. Its walk is
-// cheap, so that rule applies as far as any walk stays cheap.
-bool GraphSearch::raise_match_effort() {
-  const float full_effort = matcher_.get_query().effort;
-  if (!is_seeking_match_ || match_effort_ >= full_effort || charged_work_ > kMaxRaisedWalkWork)
-    return false;
-  match_effort_ = std::min(match_effort_ + kMatchEffortStep, full_effort);
-  update_limits();
-  return true;
-}
-
-// If the photos of most products differ in the query's direction, a match lies at the near end of
-// its group. The largest gain is often that of the query's own photo, and does not count.
-float GraphSearch::estimate_match_offset() const {
-  const float mean_gain = (gain_sum_ - max_gain_) / std::max(opened_group_count_ - 1.0F, 1.0F);
-  const float share = (mean_gain - kMaxUnalignedGain) / (kAlignedGain - kMaxUnalignedGain);
-  return std::clamp(share, 0.0F, 1.0F) * max_reached_radius_;
-}
-
-// The edges of a match are about orthogonal to its offset from the query, so their squares add up.
-// The weight allows for a match with longer edges than the mean. A best hit that is far nearer than
-// an edge is long is a match already, and a still nearer row is its neighbor.
-float GraphSearch::compute_match_distance(float best_score) const {
-  const float best_distance = graph::convert_to_length(best_score);
-  const float length = std::min(match_edge_length_, kMaxMatchEdgeLength * best_distance);
-  const float distance =
-      std::min(best_distance, graph::convert_to_length(matcher_.get_query().min_score)) +
-      estimate_match_offset();
-  return std::sqrt(distance * distance + match_effort_ * kMatchEdgeWeight * length * length);
-}
-
-float GraphSearch::find_sufficient_best_score() const {
-  if (is_seeking_match_) return matcher_.get_collector().get_best_score();
-  return index::find_sufficient_best_score([&](float best_score) {
-    // The walk has expanded the nodes within its bound, and opened the groups of may_hold_hit.
-    return compute_match_distance(best_score) <= limits_.bound &&
-           get_max_distance(best_score) + (1 - high_gain_) * max_reached_radius_ <= limits_.bound;
-  });
-}
-
 void GraphSearch::update_limits() {
   const float bound = matcher_.get_distance_bound();
   const float max_radius = graph::decode_length(matcher_.get_data().get_bottom_layer().max_radius);
   limits_.bound = bound;
   limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
-  limits_.covered_distance =
-      is_seeking_match_ ? compute_match_distance(matcher_.get_collector().get_best_score()) : 0;
   limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
                                                     walk_->get_hop_count() < kMaxFollowingHopCount);
   // The largest radii are usually outliers.
@@ -458,14 +358,8 @@ void GraphSearch::update_limits() {
           ? max_radius
           : std::min(max_reached_radius_,
                      kLargeRadiusFactor * weighted_radius_sum_ / radius_weight_sum_);
-  // The gains of other groups say nothing about that of the best match.
-  if (is_seeking_match()) {
-    best_hit_distance_ =
-        std::min(bound, get_max_distance(matcher_.get_collector().get_best_score()));
-  }
-  limits_.reached_distance = std::max({bound + high_gain_ * limits_.max_radius,
-                                       std::min(bound + max_radius, group_beam_.back()),
-                                       best_hit_distance_ + max_reached_radius_});
+  limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,
+                                      std::min(bound + max_radius, group_beam_.back()));
   walk_->set_limits(limits_);
 }
 

@@ -9,8 +9,7 @@
 // sellers repost the query's photo.
 //
 // The margin finds hits that are neighbors of other hits. The best match may be none, as when the
-// query shows its garment on another background. So the walk finally covers the distance at which
-// the neighbors of a row above the best hit would lie.
+// query shows its garment on another background. A scan of the cells finds those.
 #pragma once
 
 #include <limits>
@@ -24,9 +23,8 @@ namespace kestrel::hot {
 // Borrows its arguments.
 class GraphSearch {
  public:
-  // `match_effort` scales the walk for an isolated match. At 0, only the margin counts. See
-  // index/common/planted_matches.h.
-  GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort = 0);
+  // An `effort` below 1 narrows the beam. It does not scale the margins.
+  GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort = 1);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` or get_max_work() in total, or until is_out_of_memory().
@@ -42,13 +40,10 @@ class GraphSearch {
   // The part of that which a scan would not have: without members and scanned nodes.
   std::size_t get_visited_count() const { return walk_->get_distance_count(); }
   std::size_t get_hop_count() const { return walk_->get_hop_count(); }
-  // True once the walk has converged under its margin, and only seeks a better first hit.
-  bool is_seeking_match() const { return is_seeking_match_; }
+  // True if the calibration does not vouch for this walk, as far as it has gone.
+  bool needs_scan() const;
   // See index::SearchTarget. Requires that the search has converged.
-  float find_sufficient_best_score() const;
-  // Estimates the work until the walk converges under its current limits, from a sample of the
-  // nodes. Charges that sample. Returns 0 without a bound.
-  index::WorkUnits predict_remaining_work();
+  float get_sufficient_best_score() const;
   // Of any node so far, whether or not its rows pass the filters.
   float get_nearest_distance() const { return walk_->get_nearest_distance(); }
 
@@ -72,11 +67,10 @@ class GraphSearch {
   bool run_step();
   void add_reached_nodes();
   bool may_hold_hit(const graph::ReachedNode& group) const;
-  // These four return false if they have no work.
+  // These three return false if they have no work.
   bool resume_search();
   bool select_deferred_groups();
   bool add_unlinked_nodes();
-  bool scan_upper_layer();
   void open_group(const graph::ReachedNode& group);
   void add_near_node(const OpenedNode& node);
   float get_near_margin() const;
@@ -84,18 +78,6 @@ class GraphSearch {
   float compute_shared_bound_margin() const;
   // Returns false if the walk has expanded enough neighbors of the hits.
   bool extend_walk();
-  // Extends the walk to the neighbors of any row above the best hit. Returns false if it already
-  // has.
-  bool start_match_walk();
-  // Scans the lowest upper layer that costs little more than the walk has. Returns false if it
-  // already has.
-  bool scan_match_layer();
-  // Takes a lowered effort one step toward the full one. Returns false unless the walk is cheap.
-  bool raise_match_effort();
-  // Returns how much farther from the query than a match its node may be.
-  float estimate_match_offset() const;
-  // Returns how far the walk must go to find a row above `best_score`.
-  float compute_match_distance(float best_score) const;
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
   void update_limits();
@@ -104,19 +86,13 @@ class GraphSearch {
   Lease<graph::GraphWalk> walk_;
   Lease<Buffers> buffers_;
   CandidateQueue queue_;
-  float match_effort_;
+  const float effort_;
   const Calibration calibration_;
   float margin_ = 0;  // The calibrated margin for the current bound.
-  std::uint8_t scanned_layer_ = graph::kLayerCount;
   bool is_secondary_;
   bool is_out_of_memory_ = false;
   std::size_t beam_width_;
   float expanded_distance_ = 0;  // Set by extend_walk.
-  // The next two are set by start_match_walk.
-  bool is_seeking_match_ = false;
-  float match_edge_length_ = 0;
-  // From then on, a group is opened if the triangle inequality admits a member this near.
-  float best_hit_distance_ = -INFINITY;
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
   std::size_t weighted_node_count_ = 0;  // At the last update_weights.

@@ -15,10 +15,7 @@ TEST_F(GraphSearchTest, FindsTheGarmentOnAnotherBackground) {
   for (const bool has_min_score : {false, true}) {
     const auto search = [&](const Vector& vector, float match_score) {
       if (has_min_score) query_.min_score = match_score;
-      index::SearchStatistics statistics;
-      std::vector<index::Hit> hits = search_vector(vector, &statistics);
-      EXPECT_GT(statistics.round_count, 0) << "the planner chose a scan";
-      return hits;
+      return search_vector(vector);
     };
     EXPECT_LE(dataset::count_missed_matches(data_, search), 1) << has_min_score;
   }
@@ -39,7 +36,7 @@ TEST_F(GraphSearchTest, StoppedSearchStillFindsARowByItsOwnVector) {
   EXPECT_EQ(hits.get_hits().at(0).image_id, data_.rows.back().image_id);
 }
 
-TEST_F(GraphSearchTest, QueryWithoutAMatchStaysFarWithinTheAllowance) {
+TEST_F(GraphSearchTest, QueryWithoutAMatchCostsAtMostSixSearchesWithOne) {
   data_ = dataset::make_background_dataset(24'000, 0, 0);
   const std::vector<ImageRow> absent_rows(data_.rows.end() - 20, data_.rows.end());
   data_.rows.resize(data_.rows.size() - absent_rows.size());
@@ -52,7 +49,7 @@ TEST_F(GraphSearchTest, QueryWithoutAMatchStaysFarWithinTheAllowance) {
     return budget.get_spent_work();
   };
   EXPECT_LT(measure_work(absent_rows),
-            3 * measure_work(std::span(data_.rows).first(absent_rows.size())));
+            6 * measure_work(std::span(data_.rows).first(absent_rows.size())));
 }
 
 TEST_F(GraphSearchTest, WalksAmongDelistedRowsKeepTheBufferLimit) {

@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "base/bytes.h"
-#include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
 #include "index/hot/calibration.h"
 #include "index/hot/change_applier.h"
@@ -144,10 +143,7 @@ Result<std::unique_ptr<HotIndex>> HotIndex::read_snapshot(const ByteSource& sour
 HotIndex::HotIndex(std::unique_ptr<IndexData> data)
     : data_(std::move(data)),
       applier_(std::make_unique<ChangeApplier>(*data_)),
-      calibrator_(std::make_unique<OnlineCalibrator>(*data_)) {
-  while (data_->regions.run_build_step(*data_)) {
-  }
-}
+      calibrator_(std::make_unique<OnlineCalibrator>(*data_)) {}
 HotIndex::~HotIndex() = default;
 
 Status HotIndex::append_rows(std::span<const ImageRow> rows) {
@@ -167,6 +163,7 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
   for (std::size_t index = 0; index < rows.size(); ++index) {
     data_->add_row(rows[index], vector_ids.at(view_array_bytes(codes[index])), vectors[index]);
   }
+  if (const auto cells = data_->get_cells()) cells->add_rows(*data_, data_->rows.size());
   return {};
 }
 
@@ -184,7 +181,6 @@ std::size_t HotIndex::link_pending_rows(std::size_t max_row_count) {
     }
     calibrator_->update_calibration();
   }
-  data_->regions.run_build_step(*data_);
   return linked_count;
 }
 
@@ -197,6 +193,12 @@ bool HotIndex::evict_rows(LogPosition after_position, std::size_t thread_count,
       was_eviction_stopped_ ||
       !hot::evict_rows(*data_, after_position, link_pending_nodes, thread_count, stop_token);
   return !was_eviction_stopped_;
+}
+
+bool HotIndex::needs_cell_rebuild() const { return hot::needs_cell_rebuild(*data_); }
+
+void HotIndex::rebuild_cells(std::size_t thread_count, const std::stop_token& stop_token) {
+  hot::rebuild_cells(*data_, thread_count, stop_token);
 }
 
 std::uint64_t HotIndex::count_handed_off_rows(LogPosition after_position) const {
@@ -302,7 +304,6 @@ index::IndexUsage HotIndex::get_usage() const {
           data_->states.count_masked(index::ReadView().read_position) - evicted.masked_count,
       .memory_bytes = sizeof(IndexData) + data_->merchant_ordinals.get_memory_bytes() +
                       data_->removed_rows.get_memory_bytes() +
-                      data_->regions.get_lists()->memory_bytes +
                       data_->states.get_memory_bytes(data_->get_row_count()),
       .evicted_row_count = evicted.row_count,
       .reusable_bytes = data_->groups.get_reusable_bytes()};
@@ -310,6 +311,8 @@ index::IndexUsage HotIndex::get_usage() const {
     usage.memory_bytes += layer.added_indexes.get_memory_bytes();
     usage.reusable_bytes += layer.released_slot_count * kSlotBytes;
   }
+  if (const auto cells = data_->get_cells())
+    usage.memory_bytes += cells->get_index().get_memory_bytes();
   data_->visit_arrays([&](const auto& array) { usage.memory_bytes += array.get_memory_bytes(); });
   return usage;
 }
@@ -326,17 +329,12 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        std::span<index::SearchTarget> targets,
                                        index::HitCollector& hits) {
   index::SearchStatistics statistics;
-  const float widening = index::compute_page_widening(query.excluded_product_ids.size());
-  index::SearchQuery target_query = query;
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     const auto guard = data.epochs.enter_read();
-    Calibration calibration = data.calibration.load();
-    target_query.effort =
-        query.effort * compute_effort_share(query, target, hits, calibration.near_distance);
-    calibration.scale_margins(target_query.effort * widening);
-    search_index(data, target_query, calibration, query.effort * data.match_effort, target, hits,
-                 statistics);
+    const float effort_share =
+        compute_effort_share(query, target, hits, data.calibration.load().near_distance);
+    search_index(data, query, query.effort * effort_share, target, hits, statistics);
   }
   return statistics;
 }

@@ -16,12 +16,14 @@ class OnlineCalibrator;
 struct IndexData;
 
 // Thread safety is that of index::SegmentIndex, except that any threads may call
-// link_pending_rows at any time, and one more thread evict_rows. Searches take no lock.
+// link_pending_rows at any time, and one more thread evict_rows or rebuild_cells. Searches never
+// wait for them.
 class HotIndex final : public index::SegmentIndex {
  public:
   static std::unique_ptr<HotIndex> create_empty();
   // Reads and verifies the whole file, which is not needed afterwards. Returns kDataLoss for a
-  // corrupt or truncated file, and kUnimplemented for an unknown version.
+  // corrupt or truncated file, and kUnimplemented for an unknown version. Converting an older
+  // version uses `thread_count` threads.
   static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path,
                                                          std::size_t thread_count = 1);
   static Result<std::unique_ptr<HotIndex>> read_snapshot(const ByteSource& source,
@@ -49,6 +51,12 @@ class HotIndex final : public index::SegmentIndex {
   // The two kinds of rows that evict_rows would remove. The second count is approximate.
   std::uint64_t count_handed_off_rows(LogPosition after_position) const;
   std::uint64_t count_deleted_rows() const;
+
+  // New cells are due whenever the index has doubled, halved or replaced half of its rows. Until
+  // then, wide searches are slower than they need be.
+  bool needs_cell_rebuild() const;
+  // Blocks for up to a minute of CPU time. Has no effect if it is stopped.
+  void rebuild_cells(std::size_t thread_count = 1, const std::stop_token& stop_token = {});
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;

@@ -163,20 +163,20 @@ TEST_F(HotIndexTest, MemoryIsWithinBounds) {
   generate_rows(kRowCount);
   EXPECT_LE(measure_bytes_per_row(), 150);
   for (ImageRow& row : data_.rows) row.product_id = row.image_id;
-  EXPECT_LE(measure_bytes_per_row(), 220);
+  EXPECT_LE(measure_bytes_per_row(), 228);
   generate_rows(kRowCount, "clustered");
   for (ImageRow& row : data_.rows) {
     row.product_id = row.image_id;
     row.category_id = row.image_id % 100;
   }
-  EXPECT_LE(measure_bytes_per_row(), index::kResidentBytesPerRow[Tier::kHot]);
+  EXPECT_LE(measure_bytes_per_row(), index::kMaxHotBytesPerRow);
   for (ImageRow& row : data_.rows) {
     row.merchant_id = row.image_id;
     row.category_id = row.position;
   }
   create_index(kRowCount - 1000);
   EXPECT_LE(index_->get_usage().memory_bytes / kRowCount,
-            index::kResidentBytesPerRow[Tier::kHot] +
+            index::kMaxHotBytesPerRow +
                 index::compute_key_bytes_per_row(Tier::kHot, {kRowCount, kRowCount}, kRowCount));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "index/cells/vector_math.h"
 
 namespace kestrel::hot {
 namespace {
@@ -45,6 +46,20 @@ Status IndexData::validate_capacity(std::size_t row_count, std::size_t node_coun
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector, std::uint64_t seed) {
   return compute_checksum(view_array_bytes(vector), seed);
+}
+
+Vector convert_to_direction(const simd::Int8Vector& code) {
+  Vector direction;
+  std::ranges::copy(code, direction.begin());
+  cells::view_column(direction).normalize();
+  return direction;
+}
+
+Vector convert_to_direction(const simd::FineVector& vector) {
+  Vector direction;
+  std::ranges::transform(vector, direction.begin(), [](float value) { return value - 7.5F; });
+  cells::view_column(direction).normalize();
+  return direction;
 }
 
 EncodedNode encode_members(const simd::Int8Vector& base,
@@ -113,7 +128,29 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::Fin
   const simd::FineRefinement refinement = simd::get_fine_refinement(vector);
   append_to_row_tables(row, vector_id, hash_vector(simd::get_coarse_code(vector)),
                        has_refinement ? &refinement : nullptr);
+  measure_refinement(vector_rows.newest_row);
   store_vector_rows(vector_id, vector_rows, *this);
+}
+
+void IndexData::measure_refinement(std::uint32_t row_index) {
+  if (rows.read_field(row_index, kHasRefinement) == 0) return;
+  const StoredRow row = rows.read_row(row_index);
+  const VectorId id = get_vector_id(row);
+  const Vector stored = is_group(id.node_index) ? convert_to_direction(decode_member(*this, id))
+                                                : convert_to_direction(get_code(id));
+  const Vector refined = convert_to_direction(get_fine_vector(row));
+  const float distance = (cells::view_column(refined) - cells::view_column(stored)).norm();
+  if (distance > max_refinement_distance) max_refinement_distance = distance;
+}
+
+std::shared_ptr<NodeCells> IndexData::get_cells() const {
+  const std::lock_guard lock(cell_mutex_);
+  return cells_;
+}
+
+void IndexData::set_cells(std::shared_ptr<NodeCells> cells) {
+  const std::lock_guard lock(cell_mutex_);
+  cells_.swap(cells);
 }
 
 void IndexData::append_to_row_tables(const ImageRow& row, VectorId vector_id,

@@ -25,8 +25,8 @@
 #include "index/hot/calibration_table.h"
 #include "index/hot/group_store.h"
 #include "index/hot/hash_chains.h"
+#include "index/hot/node_cells.h"
 #include "index/hot/product_table.h"
-#include "index/hot/region_lists.h"
 #include "index/hot/row_table.h"
 #include "index/hot/run_lists.h"
 
@@ -72,6 +72,10 @@ struct AliasPayload {
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector, std::uint64_t seed = kProcessHashSeed);
 
+// Both return unit vectors in the basis of simd::rotate_vector.
+Vector convert_to_direction(const simd::Int8Vector& code);
+Vector convert_to_direction(const simd::FineVector& vector);
+
 // A node that is ready to be added. Encoding it needs no index, so any thread can do that.
 struct EncodedNode {
   simd::Int8Vector vector;
@@ -113,6 +117,8 @@ struct IndexData {
   // Speeds up add_row for the first `row_count` rows. Requires that there are no rows or readers.
   void reserve_rows(std::size_t row_count);
   void prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const;
+  // Raises max_refinement_distance for one row.
+  void measure_refinement(std::uint32_t row_index);
   // Derives the fields that a snapshot does not store.
   void finish_load();
   // Converts the hash tables between their stored form and the one in memory. Requires no readers
@@ -150,6 +156,9 @@ struct IndexData {
   simd::Int8Vector get_code(VectorId id) const;
   simd::FineVector get_fine_vector(const StoredRow& row) const;
   RowRange find_rows(index::ReadView view) const;
+  // The cells may be null. Any thread may call these two.
+  std::shared_ptr<NodeCells> get_cells() const;
+  void set_cells(std::shared_ptr<NodeCells> cells);
 
   // Calls visit(row_index) for the merchant's rows from `begin` on, in no particular order.
   template <typename Visit>
@@ -204,24 +213,27 @@ struct IndexData {
   RunLists categories{std::size_t{1} << 16, kMaxRowCount};
   simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxMerchantCount};  // By merchant index.
   index::RowStates states{kMaxRowCount};
-  RegionListStore regions;
+  // No row is farther from its member of a group, or from the code of its single node.
+  std::atomic<float> max_refinement_distance = 0;
 
   graph::ReadEpochs epochs;
   alignas(64) std::atomic<std::uint32_t> first_row = 0;  // The earlier rows are handed off.
   simd::GrowingArray<std::atomic<std::uint64_t>> removed_rows{kMaxRowCount / 64 + 1};  // A bitmap.
   std::atomic<EvictedCounts> evicted_counts;
-  // Excludes an eviction's changes to chains and lists from add_row. Precedes node_mutex.
+  // Excludes an eviction's changes to chains, lists and cells from the writer. Precedes node_mutex.
   std::mutex append_mutex;
 
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
   SharedCalibration calibration;
-  // See GraphSearch. A snapshot does not store it: OnlineCalibrator derives it.
-  std::atomic<float> match_effort = 1;
 
   // Once the index is linked online, this serializes the writers of layer 0 and of `groups`, and
   // guards the next field.
   mutable std::mutex node_mutex;
   absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> aliases_by_group;
+
+ private:
+  mutable std::mutex cell_mutex_;  // Guards the pointer.
+  std::shared_ptr<NodeCells> cells_;
 };
 
 }  // namespace kestrel::hot

@@ -31,7 +31,7 @@ std::span<NearNode> MerchantBounds::select_nodes(std::span<NearNode> nodes) {
 bool MerchantBounds::may_hold_hit(NearNode node) {
   const float radius = graph::decode_length(data_.get_bottom_layer().nodes[node.index].radius);
   const float cosine = graph::convert_to_cosine(std::max(node.distance - radius, 0.0F));
-  const float max_score = cosine + get_max_code_error(cosine);
+  const float max_score = cosine + matcher_.get_max_code_error(cosine);
   if (radius == 0)
     return may_enter_result(data_.get_vector_rows(data_.get_single_vector(node.index)), max_score);
   const GroupView group = data_.get_group(node.index);

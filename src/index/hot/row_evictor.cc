@@ -162,6 +162,7 @@ bool evict_rows(IndexData& data, LogPosition after_position,
   if (!data.epochs.wait_for_readers(stop_token)) return false;
   eviction.release_rows();
   std::vector<std::uint32_t> unused_nodes = eviction.list_unused_nodes();
+  if (const auto cells = data.get_cells()) cells->remove_nodes(data, unused_nodes);
   // Nearby indexes are similar nodes, so a batch must not be a range of them.
   std::ranges::sort(unused_nodes, {}, [](std::uint32_t index) { return mix_bits(index); });
   for (std::span<std::uint32_t> remaining = unused_nodes; !remaining.empty();) {

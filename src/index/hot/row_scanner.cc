@@ -5,9 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "index/common/page_widening.h"
-#include "index/common/search_goal.h"
-#include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 #include "index/hot/member_scores.h"
 #include "index/hot/merchant_bounds.h"
@@ -18,17 +15,8 @@ namespace {
 constexpr std::size_t kBatchSize = 128;
 constexpr index::WorkUnits kFilteredRowCost = 6;
 constexpr index::WorkUnits kListedNodeCost = 25;
-constexpr index::WorkUnits kRankedRegionCost = 30;
 // The rows of a run that are prefetched, if it is that long, besides the first.
 constexpr std::uint32_t kPrefetchedRowCount = 4;
-
-// A region scan stops at this multiple of the entries that it had scored and of the regions that it
-// had read at its last near node, plus the two counts. An effort of 2 squares the multiple.
-constexpr float kStopFactor = 1.8F;
-constexpr std::size_t kMinRegionEntryCount = 512;
-constexpr std::size_t kMinRegionCount = 6;
-constexpr float kMatchOffsetWeight = 2.5F;
-constexpr std::size_t kNearestNodeCount = 10;
 
 // Its first rows may be evicted, so they cannot tell its value.
 struct Run {
@@ -40,16 +28,22 @@ using Batch = absl::InlinedVector<Run, kBatchSize>;
 // Scores rows in batches whose cache misses overlap. Consecutive rows of one node share its score.
 class RowBatcher {
  public:
-  explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {
-    nearest_distances_.fill(INFINITY);
-  }
+  explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {}
 
-  // These two return false once the matcher is stopped.
+  // These three return false once the matcher is stopped.
   bool add_row(std::uint32_t row_index) {
     const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
     if (!extend_last_entry(row_index, node_index) && passes_filters(row_index)) {
       add_entry({row_index, row_index + 1}, node_index);
     }
+    return charge_row();
+  }
+
+  // Leaves the filters to offer_rows, because nearly all listed rows pass.
+  bool add_listed_row(std::uint32_t row_index) {
+    const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
+    if (!extend_last_entry(row_index, node_index) && !data_.is_removed(row_index))
+      add_entry({row_index, row_index + 1}, node_index);
     return charge_row();
   }
 
@@ -70,32 +64,6 @@ class RowBatcher {
     }
     return true;
   }
-
-  // Scores those `entries` with a row that passes the filters. Returns false once the matcher is
-  // stopped.
-  bool score_entries(std::span<const RegionEntry> entries) {
-    const RowRange range = matcher_.get_row_range();
-    for (const RegionEntry entry : entries) {
-      if (!range.contains(entry.first_row)) continue;
-      data_.rows.prefetch_row(entry.first_row);
-      data_.states.prefetch_row(entry.first_row);
-    }
-    for (const RegionEntry entry : entries) {
-      RowRange rows{std::max(entry.get_rows().begin, range.begin),
-                    std::min(entry.get_rows().end, range.end)};
-      while (rows.begin < rows.end && (data_.is_removed(rows.begin) || !passes_filters(rows.begin)))
-        ++rows.begin;
-      if (rows.begin < rows.end) add_entry(rows, data_.rows.read_field(rows.begin, kNodeIndex));
-    }
-    score_batch();
-    return matcher_.charge_work(entries.size() * kRowCost);
-  }
-
-  // Returns true if a node since the last call was near: it tightened the bound, was within the
-  // bound, or was among this scan's nearest. The last shows progress under a tight bound from
-  // elsewhere, and for a small limit.
-  bool take_near_flag() { return std::exchange(has_near_node_, false); }
-  std::size_t get_scored_entry_count() const { return scored_entry_count_; }
 
   // Returns the number of rows that were compared with the query.
   std::size_t finish_scan() {
@@ -149,10 +117,6 @@ class RowBatcher {
       distance_count_ += row_ranges_[rank].size();
       const graph::Node& node = layer.nodes[node_indexes_[rank]];
       const float node_distance = graph::convert_to_length(cosines[rank]);
-      if (node_distance <= std::max(nearest_distances_.back(), matcher_.get_distance_bound())) {
-        graph::add_to_beam(nearest_distances_, node_distance);
-        has_near_node_ = true;
-      }
       const float distance = node_distance - graph::decode_length(node.radius);
       if (distance > matcher_.get_distance_bound() ||
           is_beyond_merchant_bound(row_ranges_[rank], distance))
@@ -168,7 +132,7 @@ class RowBatcher {
         offer_rows(node_indexes_[rank], row_ranges_[rank]);
     }
     matcher_.charge_work(count_ * kListedNodeCost);
-    scored_entry_count_ += std::exchange(count_, 0);
+    count_ = 0;
   }
 
   bool is_beyond_merchant_bound(RowRange rows, float distance) const {
@@ -177,7 +141,7 @@ class RowBatcher {
     for (std::uint32_t row_index = rows.begin; row_index < rows.end; ++row_index) {
       const MerchantId id =
           data_.merchants.get_key(data_.rows.read_field(row_index, kMerchantIndex));
-      if (distance <= get_max_distance(hits.get_score_bound(id))) return false;
+      if (distance <= matcher_.get_max_distance(hits.get_score_bound(id))) return false;
     }
     return true;
   }
@@ -201,9 +165,7 @@ class RowBatcher {
         continue;
       }
       if (!passes_filters(row_index)) continue;
-      const float score_bound = matcher_.get_score_bound();
-      matcher_.offer_row(data_.rows.read_row(row_index));
-      has_near_node_ |= matcher_.get_score_bound() > score_bound;
+      matcher_.offer_row(row_index, data_.rows.read_row(row_index));
       matcher_.charge_work(kCandidateCost);
     }
   }
@@ -215,9 +177,6 @@ class RowBatcher {
   std::size_t count_ = 0;      // Of the two arrays.
   std::size_t row_count_ = 0;  // Not charged yet.
   std::size_t distance_count_ = 0;
-  std::size_t scored_entry_count_ = 0;
-  std::array<float, kNearestNodeCount> nearest_distances_;
-  bool has_near_node_ = false;
 };
 
 void add_runs(const Batch& runs, Column column, RowRange range, RowMatcher& matcher,
@@ -283,11 +242,9 @@ std::size_t scan_row_range(RowMatcher& matcher) {
 }
 
 std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column,
-                       std::span<const std::uint32_t> list_indexes, std::uint32_t min_row) {
+                       std::span<const std::uint32_t> list_indexes) {
   const IndexData& data = matcher.get_data();
-  const RowRange range{std::max(matcher.get_row_range().begin, min_row),
-                       matcher.get_row_range().end};
-  if (range.begin >= range.end) return 0;
+  const RowRange range = matcher.get_row_range();
   RowBatcher batcher(matcher);
   Batch runs;
   for (const std::uint32_t list_index : list_indexes) {
@@ -309,63 +266,18 @@ std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column
   return batcher.finish_scan();
 }
 
-RegionScan scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
-                             std::span<const RegionList* const> lists, float match_effort) {
-  std::vector<float> cosines(centroids.size());
-  simd::compute_cosines(matcher.get_components(), centroids.data(), sizeof(simd::Int8Vector),
-                        centroids.size(), cosines.data());
-  std::vector<graph::ScoredNode> regions;
-  regions.reserve(centroids.size());
-  for (std::uint32_t region = 0; region < centroids.size(); ++region)
-    regions.push_back({region, std::max(1 - cosines[region], 0.0F)});
-  std::sort(regions.begin(), regions.end());
-  matcher.charge_work(centroids.size() * kRankedRegionCost);
-
-  const index::SearchQuery& query = matcher.get_query();
-  const float stop_factor = std::pow(
-      kStopFactor, query.effort * index::compute_page_widening(query.excluded_product_ids.size()));
-  // The centroid of a row above the best hit is farther than the nearest one by about the row's
-  // offset from the query, and by more if that offset points away from the query's cluster. All
-  // three terms are half of a squared distance.
-  const auto may_hold_best_match = [&](graph::ScoredNode region, float best_score) {
-    return region.distance <=
-           regions[0].distance + match_effort * kMatchOffsetWeight * (1 - best_score);
-  };
-  RegionScan scan;
+std::size_t scan_rows(RowMatcher& matcher, std::span<const std::uint32_t> row_indexes) {
+  constexpr std::size_t kPrefetchDistance = 32;
+  const IndexData& data = matcher.get_data();
   RowBatcher batcher(matcher);
-  absl::InlinedVector<RegionEntry, kBatchSize> batch;
-  std::size_t region_count = 0;  // Of those with entries.
-  std::size_t end_entry_count = kMinRegionEntryCount;
-  std::size_t end_region_count = kMinRegionCount;
-  for (const graph::ScoredNode region : regions) {
-    if (batcher.get_scored_entry_count() >= end_entry_count && region_count >= end_region_count &&
-        std::isfinite(matcher.get_score_bound()) &&
-        (query.goal == index::SearchGoal::kHits ||
-         !may_hold_best_match(region, matcher.get_collector().get_best_score()))) {
-      scan.sufficient_best_score = index::find_sufficient_best_score(
-          [&](float best_score) { return !may_hold_best_match(region, best_score); });
-      break;
+  for (std::size_t rank = 0; rank < row_indexes.size(); ++rank) {
+    if (rank + 2 * kPrefetchDistance < row_indexes.size()) {
+      data.rows.prefetch_block(row_indexes[rank + 2 * kPrefetchDistance]);
+      data.rows.prefetch_row(row_indexes[rank + kPrefetchDistance]);
     }
-    if (!matcher.charge_work(lists.size() * kFilteredRowCost)) break;
-    region_count += std::ranges::any_of(
-        lists, [&](const RegionList* list) { return !list->get_entries(region.index).empty(); });
-    for (const RegionList* list : lists) {
-      for (const RegionEntry entry : list->get_entries(region.index)) {
-        matcher.get_data().rows.prefetch_block(entry.first_row);
-        batch.push_back(entry);
-        if (batch.size() < kBatchSize) continue;
-        if (!batcher.score_entries(batch)) return {centroids.size() + batcher.finish_scan()};
-        batch.resize(0);
-        if (batcher.take_near_flag()) {
-          end_entry_count = stop_factor * batcher.get_scored_entry_count() + kMinRegionEntryCount;
-          end_region_count = stop_factor * region_count + kMinRegionCount;
-        }
-      }
-    }
+    if (!batcher.add_listed_row(row_indexes[rank])) break;
   }
-  batcher.score_entries(batch);
-  scan.distance_count = centroids.size() + batcher.finish_scan();
-  return scan;
+  return batcher.finish_scan();
 }
 
 }  // namespace kestrel::hot

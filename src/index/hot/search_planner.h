@@ -1,9 +1,9 @@
-// Chooses between the graph and the scans for one index.
+// Chooses among the graph, the cells and the exact scans for one index.
 //
-// The cost of each scan is about known, and the share of rows that pass the filters predicts that
-// of the graph search. But those rows may all be far from the query. So a long graph search
-// samples the nodes within its limits, and the cheapest scan takes over if the rest of the walk
-// would cost more. It also does once the walk has cost as much as the scan.
+// The graph finds the hits of a query that lies among the rows, unless the filters are selective.
+// The cells serve every wide search: for the best match, for a proof, and for the hits of any other
+// query. An exact scan replaces them wherever it is cheaper: that of a filter's rows, or of all
+// nodes in an index without cells. A walk ends once it has cost as much as the scan.
 #pragma once
 
 #include "index/common/segment_index.h"
@@ -11,10 +11,10 @@
 
 namespace kestrel::hot {
 
-// Adds to `hits` and `statistics`, and sets the outputs of `target`, whose index it ignores. See
-// GraphSearch for `match_effort`.
-void search_index(const IndexData& data, const index::SearchQuery& query,
-                  const Calibration& calibration, float match_effort, index::SearchTarget& target,
-                  index::HitCollector& hits, index::SearchStatistics& statistics);
+// Adds to `hits` and `statistics`, and sets the outputs of `target`, whose index it ignores.
+// `walk_effort` replaces query.effort for the graph.
+void search_index(const IndexData& data, const index::SearchQuery& query, float walk_effort,
+                  index::SearchTarget& target, index::HitCollector& hits,
+                  index::SearchStatistics& statistics);
 
 }  // namespace kestrel::hot

@@ -12,7 +12,6 @@
 #include "index/graph/bulk_linker.h"
 #include "index/graph/clustering.h"
 #include "index/graph/duplicate_groups.h"
-#include "index/hot/calibration.h"
 #include "index/hot/crowded_groups.h"
 #include "index/hot/index_data.h"
 #include "index/hot/photo_grouping.h"
@@ -64,7 +63,7 @@ class SnapshotBuilder {
     data.visit_row_arrays(adopt_array);
   }
 
-  Status build_index(std::pmr::vector<ImageRow> input) {
+  Status build_index(std::pmr::vector<ImageRow> input, std::uint32_t version) {
     const std::size_t row_count = input.size();
     RETURN_IF_ERROR(add_nodes(find_photos(encode_rows(std::move(input)))));
     ::malloc_trim(0);
@@ -81,7 +80,8 @@ class SnapshotBuilder {
     graph::Layer& layer = data_.graph.layers[0];
     scratch_.unload_from_memory(layer.vectors.data(), layer.vectors.get_memory_bytes());
     scratch_.unload_from_memory(layer.edges.data(), layer.edges.get_memory_bytes());
-    calibrate_index(data_, thread_count_);
+    ::malloc_trim(0);
+    derive_search_data(data_, thread_count_, version);
     return {};
   }
 
@@ -258,11 +258,12 @@ class SnapshotBuilder {
 }  // namespace
 
 Status build_snapshot(std::pmr::vector<ImageRow> rows, const Path& path, std::size_t thread_count,
-                      const simd::ScratchSpace& scratch) {
+                      const simd::ScratchSpace& scratch, std::uint32_t version) {
   const auto data = std::make_unique<IndexData>();
   RETURN_IF_ERROR(data->validate_capacity(rows.size(), 0));
-  RETURN_IF_ERROR(SnapshotBuilder(*data, thread_count, scratch).build_index(std::move(rows)));
-  return write_snapshot_file(*data, path);
+  RETURN_IF_ERROR(
+      SnapshotBuilder(*data, thread_count, scratch).build_index(std::move(rows), version));
+  return write_snapshot_file(*data, path, version);
 }
 
 }  // namespace kestrel::hot

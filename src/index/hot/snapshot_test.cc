@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "base/bytes.h"
 #include "index/hot/index_data.h"
 #include "index/hot/snapshot_file.h"
+#include "support/background_dataset.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -53,8 +55,30 @@ TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
 
 TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
   const File file = *File::open(snapshot_path_, O_WRONLY | O_CREAT);
-  ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\4\0\0\0", 12)));
+  ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\5\0\0\0", 12)));
   EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kUnimplemented);
+}
+
+TEST_F(SnapshotTest, ConvertedPreviousVersionHasTheCellsOfTheCurrentOne) {
+  data_ = dataset::make_background_dataset(kMinCellNodeCount + 100, 0, 0);
+  ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount, {},
+                           index::kPreviousFormatVersion[Tier::kHot]));
+  EXPECT_EQ(read_file(snapshot_path_)->at(8), 3);
+  EXPECT_EQ(verify_snapshot_file(snapshot_path_).value(), data_.rows.size());
+  const auto converted = std::make_unique<IndexData>();
+  ASSERT_OK(read_snapshot_file(snapshot_path_, *converted, kThreadCount));
+  const std::shared_ptr<const NodeCells> expected = converted->get_cells();
+  ASSERT_NE(expected, nullptr);
+  EXPECT_LT(expected->calibration.rules.last_hit.near_factors[cells::kCellStage], 1);
+  EXPECT_GT(converted->max_refinement_distance, 0.003);
+
+  ASSERT_OK(write_snapshot_file(*converted, snapshot_path_));
+  EXPECT_EQ(verify_snapshot_file(snapshot_path_).value(), data_.rows.size());
+  index_ = HotIndex::load_snapshot(snapshot_path_).value();
+  const std::shared_ptr<const NodeCells> actual = index_->get_data().get_cells();
+  EXPECT_EQ(view_object_bytes(actual->calibration), view_object_bytes(expected->calibration));
+  EXPECT_EQ(actual->get_index().get_node_count(), data_.rows.size());
+  EXPECT_EQ(index_->get_data().max_refinement_distance, converted->max_refinement_distance);
 }
 
 TEST(IndexCapacityTest, RefusesNodesAndRowsBeyondTheirLimits) {
@@ -71,7 +95,8 @@ class GoldenSnapshotTest : public HotIndexFixture,
 INSTANTIATE_TEST_SUITE_P(, GoldenSnapshotTest,
                          testing::Values(std::pair("hot_snapshot_v1.bin", 120),
                                          std::pair("hot_snapshot_v2.bin", 520),
-                                         std::pair("hot_snapshot_v3.bin", 520)));
+                                         std::pair("hot_snapshot_v3.bin", 520),
+                                         std::pair("hot_snapshot_v4.bin", 520)));
 
 TEST_P(GoldenSnapshotTest, ServesAndAcceptsRows) {
   const auto [name, stored_count] = GetParam();

@@ -13,12 +13,6 @@ constexpr std::uint32_t kV1LayerRatio = 32;
 // A vector ID is the index of a single node, or this plus the index of a member.
 constexpr std::uint32_t kFirstMemberId = kV1MaxRowCount;
 constexpr std::size_t kConversionPrefetchDistance = 8;
-// High enough for all but the hardest data, until the partition is rebuilt.
-constexpr TwoPointCalibration kV1Calibration = {.margin = 0.18F,
-                                                .far_margin = 0.28F,
-                                                .near_distance = 0.6F,
-                                                .far_distance = 1,
-                                                .scanned_layer = 2};
 
 struct V1Node {
   std::array<std::uint32_t, 30> edges;
@@ -178,7 +172,6 @@ void convert_rows(const V1Arrays& arrays, std::span<const VectorId> member_ids, 
 }  // namespace
 
 Status convert_v1_arrays(BlockReader& stream, IndexData& data) {
-  data.calibration.store(kV1Calibration.convert_to_bins());
   V1Arrays arrays;
   RETURN_IF_ERROR(read_arrays(stream, data.graph, arrays));
   convert_rows(arrays, convert_nodes(arrays, data), data);

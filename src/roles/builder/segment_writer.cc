@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/row_file/row_set.h"
@@ -33,6 +34,13 @@ Status check_positions(const TaskContext& context, std::span<const ImageRow> row
                     context.task.build().partition_id(), *repeated);
 }
 
+std::uint32_t get_format_version(const TaskContext& context) {
+  const Tier tier = manifest::get_tier(context.task.build());
+  return context.state.manifest->feature_level() >= manifest::kCellFormatLevel
+             ? index::kFormatVersion[tier]
+             : index::kPreviousFormatVersion[tier];
+}
+
 struct BuiltIndex {
   index::IndexUsage usage;  // The row count that the file has and, if it is cold, its memory.
   std::unique_ptr<columns::AttributeStore> attributes;  // Null if no row has values.
@@ -49,7 +57,8 @@ Result<BuiltIndex> build_and_verify_index(const TaskContext& context, LoadedRows
       built.attributes = hot::create_attribute_store();
       hot::store_snapshot_attributes(rows, std::exchange(loaded.attributes, {}), *built.attributes);
     }
-    RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count, scratch));
+    RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count, scratch,
+                                        get_format_version(context)));
     ASSIGN_OR_RETURN(built.usage.row_count, hot::verify_snapshot_file(path));
     return built;
   }
@@ -169,8 +178,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   if (task.build().is_hot()) row_set.wait();
   const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
   RETURN_IF_ERROR(write_index_file(context, key, loaded, scratch, segment));
-  segment.set_format_version(
-      index::kFormatVersion[task.build().is_hot() ? Tier::kHot : Tier::kCold]);
+  segment.set_format_version(get_format_version(context));
   if (task.build().keeps_row_sets()) *segment.mutable_row_sets() = task.row_sets();
   ASSIGN_OR_RETURN(*segment.add_row_sets(), row_set.get());
   return segment;

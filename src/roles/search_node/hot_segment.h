@@ -23,6 +23,9 @@ class HotSegment final : public ServedSegment {
   // Has the contract of HotIndex::evict_rows, and raises get_after_position first.
   bool evict_rows(LogPosition watermark, std::size_t thread_count,
                   const std::stop_token& stop_token);
+  void rebuild_cells(std::size_t thread_count, const std::stop_token& stop_token) {
+    index_.rebuild_cells(thread_count, stop_token);
+  }
   const hot::HotIndex& get_hot_index() const { return index_; }
 
   std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }

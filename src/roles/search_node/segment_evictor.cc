@@ -31,6 +31,7 @@ void SegmentEvictor::advance_evictions(LogPosition watermark) {
   const bool may_start =
       std::ranges::none_of(slots, [](const auto& entry) { return is_restoring(entry.second); });
   bool is_segment_served = false;
+  std::shared_ptr<HotSegment> outdated_segment;
   for (auto& [segment_id, slot] : slots) {
     if (!slot.is_served) continue;
     const auto segment = std::static_pointer_cast<HotSegment>(slot.get_segment());
@@ -43,19 +44,30 @@ void SegmentEvictor::advance_evictions(LogPosition watermark) {
            (Clock::now() >= slot.next_eviction_time && index.count_deleted_rows() > 0))) {
         slot.next_eviction_time =
             make_deadline(kMinDelay + index.get_usage().row_count * kDelayPerRow);
-        start_eviction(segment, watermark);
+        start_thread(segment, watermark);
       }
+      if (index.needs_cell_rebuild()) outdated_segment = segment;
     }
     is_segment_served = is_segment_served || segment == segment_;
   }
   if (!is_segment_served) thread_.request_stop();
+  if (!segment_ && may_start && outdated_segment) start_thread(outdated_segment, std::nullopt);
 }
 
-void SegmentEvictor::start_eviction(std::shared_ptr<HotSegment> segment, LogPosition watermark) {
+std::size_t SegmentEvictor::get_thread_count() const {
+  return 1 + (context_.options.thread_count - 1) / kCoresPerThread;
+}
+
+void SegmentEvictor::start_thread(std::shared_ptr<HotSegment> segment,
+                                  std::optional<LogPosition> watermark) {
   segment_ = std::move(segment);
   thread_ = std::jthread([this, watermark](const std::stop_token& stop_token) {
     enter_background_thread("segment-evict");
-    run_eviction(*segment_, watermark, stop_token);
+    if (watermark) {
+      run_eviction(*segment_, *watermark, stop_token);
+    } else {
+      segment_->rebuild_cells(get_thread_count(), stop_token);
+    }
     has_finished_ = true;
     context_.request_reconciliation();
   });
@@ -65,10 +77,7 @@ void SegmentEvictor::run_eviction(HotSegment& segment, LogPosition watermark,
                                   const std::stop_token& stop_token) {
   const spdlog::stopwatch stopwatch;
   const index::IndexUsage before = segment.get_usage();
-  if (!segment.evict_rows(watermark, 1 + (context_.options.thread_count - 1) / kCoresPerThread,
-                          stop_token)) {
-    return;
-  }
+  if (!segment.evict_rows(watermark, get_thread_count(), stop_token)) return;
   // Uploads may have refilled the freed memory already, so the bytes are those of mean rows.
   const std::uint64_t row_count = segment.get_usage().evicted_row_count - before.evicted_row_count;
   evicted_row_count_ += row_count;

@@ -8,8 +8,8 @@
 
 namespace kestrel::search_node {
 
-// Evicts handed-off and deleted rows in place, from one hot segment at a time, on threads of
-// reduced priority. Not thread-safe.
+// Evicts handed-off and deleted rows in place, and rebuilds outdated cells, for one hot segment at
+// a time, on threads of reduced priority. Not thread-safe.
 class SegmentEvictor {
  public:
   // Borrows `context`, whose slots must hold HotSegment objects.
@@ -21,14 +21,16 @@ class SegmentEvictor {
   void fill_metrics(pb::NodeStatus& status) const;
 
  private:
-  void start_eviction(std::shared_ptr<HotSegment> segment, LogPosition watermark);
+  // Without a watermark, it rebuilds the cells.
+  void start_thread(std::shared_ptr<HotSegment> segment, std::optional<LogPosition> watermark);
+  std::size_t get_thread_count() const;
   void run_eviction(HotSegment& segment, LogPosition watermark, const std::stop_token& stop_token);
 
   const SegmentPolicy::Context& context_;
   EvictionHorizon horizon_;
   std::atomic<std::uint64_t> evicted_row_count_ = 0;
   std::atomic<std::uint64_t> evicted_bytes_ = 0;
-  std::shared_ptr<HotSegment> segment_;  // Null unless an eviction has started.
+  std::shared_ptr<HotSegment> segment_;  // Null unless the thread has started.
   std::atomic<bool> has_finished_ = false;
   std::jthread thread_;
 };

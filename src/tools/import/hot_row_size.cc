@@ -12,7 +12,6 @@
 namespace kestrel::bulk_import {
 namespace {
 
-constexpr std::uint64_t kMaxBytesPerRow = index::kResidentBytesPerRow[Tier::kHot];
 // With fewer rows, the fixed costs of an index dominate.
 constexpr std::size_t kMinRowCount = 10'000;
 // A partition has other numbers of rows per merchant and category than the sample, so the admission
@@ -24,7 +23,7 @@ constexpr CategoryId kCategoryMask = 0xAAAA;  // Leaves 256 values, and about th
 
 Result<std::uint32_t> measure_hot_bytes_per_row(std::vector<ImageRow> product_sample,
                                                 std::size_t thread_count) {
-  if (product_sample.size() < kMinRowCount) return kMaxBytesPerRow;
+  if (product_sample.size() < kMinRowCount) return index::kResidentBytesPerRow[Tier::kHot];
   std::ranges::sort(product_sample, {}, [](const ImageRow& row) {
     return std::pair(row.uploaded_at_ms, row.image_id);
   });
@@ -40,7 +39,8 @@ Result<std::uint32_t> measure_hot_bytes_per_row(std::vector<ImageRow> product_sa
   const Path path = fmt::format("/proc/self/fd/{}", descriptor);
   RETURN_IF_ERROR(hot::build_snapshot(product_sample, path, thread_count));
   ASSIGN_OR_RETURN(const auto index, hot::HotIndex::load_snapshot(path));
-  return std::min(index->get_usage().memory_bytes / product_sample.size(), kMaxBytesPerRow);
+  return std::min(index->get_usage().memory_bytes / product_sample.size(),
+                  index::kMaxHotBytesPerRow);
 }
 
 }  // namespace kestrel::bulk_import

@@ -275,7 +275,7 @@ std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& 
 
 std::uint64_t get_builder_limit_rows(const pb::NodeStatus& builder, Tier tier) {
   // A cold node may share the disk. Its free space would make the limit vary with every build.
-  constexpr double kScratchDiskFraction = 0.125;
+  constexpr double kScratchDiskFraction = 2.0 / 15;
   const double budget_bytes =
       index::compute_build_budget_bytes(builder.memory_capacity_bytes()) * kBuildBudgetFraction;
   const double max_row_count = budget_bytes / index::kBuildBytesPerRow[tier];

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
@@ -132,7 +133,7 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
     return pb::JOB_KIND_REBUILD;
   }
   if (manifest.jobs_size() < kMaxJobsForMigration && manifest.handoff_requests().empty() &&
-      has_older_format(tier, partition)) {
+      manifest.feature_level() >= manifest::kCellFormatLevel && has_older_format(tier, partition)) {
     return pb::JOB_KIND_REBUILD;
   }
   return std::nullopt;

@@ -71,6 +71,12 @@ TEST_F(PlannerTest, SegmentsOfAnOlderFormatAreRebuiltOnce) {
   const auto get_segment = [&](Tier tier) -> pb::Segment& {
     return *manifest::get_mutable_layout(current, tier).mutable_partitions(0)->mutable_segments(0);
   };
+  get_segment(Tier::kHot).mutable_index_file()->set_key("index");
+  get_segment(Tier::kHot).clear_format_version();
+  const SegmentId first_id = get_segment(Tier::kHot).id();
+  run_for_seconds(20);
+  ASSERT_EQ(get_segment(Tier::kHot).id(), first_id) << "the feature level is too low";
+  edit_manifest([](pb::Manifest& next) { next.set_feature_level(kFeatureLevel); });
   for (const Tier tier : {Tier::kHot, Tier::kCold}) {
     const SegmentId old_id = get_segment(tier).id();
     get_segment(tier).mutable_index_file()->set_key("index");

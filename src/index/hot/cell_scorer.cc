@@ -1,0 +1,109 @@
+#include "index/hot/cell_scorer.h"
+
+#include "index/cells/prefetch.h"
+
+namespace kestrel::hot {
+namespace {
+
+constexpr std::size_t kScoredChunkSize = 16;
+constexpr std::size_t kScoredPrefetchDistance = 64;
+constexpr std::size_t kOpenedChunkSize = 16;
+constexpr std::size_t kMaxDeferredNodeCount = 8192;
+constexpr std::size_t kNodesPerCharge = 1024;
+
+}  // namespace
+
+CellScorer::CellScorer(RowMatcher& matcher, const cells::StopRule& rule)
+    : NodeScorer(rule),
+      matcher_(matcher),
+      layer_(matcher.get_data().get_bottom_layer()),
+      queue_(matcher, prefetches_) {
+  if (rule.last_hit && matcher.get_collector().get_max_per_merchant() > 0)
+    merchant_bounds_.emplace(matcher);
+  buffers_->urgent_nodes.clear();
+  buffers_->deferred_nodes.clear();
+  update_balls();
+}
+
+cells::CellQuery CellScorer::make_cell_query() const {
+  const index::SearchQuery& query = matcher_.get_query();
+  return {.vector = simd::rotate_vector(query.vector),
+          .max_base_distances = query.max_base_distances,
+          .budget = query.budget};
+}
+
+void CellScorer::update_balls() {
+  const float best_score =
+      std::max(matcher_.get_collector().get_best_score(), matcher_.get_score_bound());
+  set_scores(graph::convert_to_cosine(matcher_.get_max_distance(best_score)),
+             graph::convert_to_cosine(matcher_.get_distance_bound()));
+}
+
+inline bool CellScorer::may_reach_balls(const Candidate& node) const {
+  bool may_reach = false;
+  for (const cells::Ball& ball : get_balls())
+    may_reach |= cells::may_reach_ball(node.cosine, node.min_cosine, ball, cells::kNodeStage);
+  return may_reach;
+}
+
+Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
+  CountedVector<Candidate>& urgent_nodes = buffers_->urgent_nodes;
+  for (std::span remaining = batch.nodes; !remaining.empty() && !matcher_.is_stopped();) {
+    const std::span indexes = remaining.first(std::min(remaining.size(), kNodesPerCharge));
+    remaining = remaining.subspan(indexes.size());
+    const float urgent_cosine = get_balls().end()[-1].score;
+    std::size_t prefetched_count = 0;
+    for (std::size_t begin = 0; begin < indexes.size(); begin += kScoredChunkSize) {
+      const std::size_t prefetch_end = std::min(indexes.size(), begin + kScoredPrefetchDistance);
+      for (; prefetched_count < prefetch_end; ++prefetched_count) {
+        cells::prefetch_line(&layer_.vectors[indexes[prefetched_count]]);
+        cells::prefetch_line(&layer_.nodes[indexes[prefetched_count]]);
+      }
+      const std::span chunk =
+          indexes.subspan(begin, std::min(kScoredChunkSize, indexes.size() - begin));
+      std::array<float, kScoredChunkSize> cosines;
+      simd::gather_cosines(matcher_.get_components(), layer_.vectors.data(), chunk, cosines.data());
+      for (std::size_t rank = 0; rank < chunk.size(); ++rank) {
+        const Candidate node{chunk[rank], cosines[rank],
+                             get_min_member_cosine(layer_.nodes[chunk[rank]])};
+        if (may_reach_balls(node))
+          (node.cosine > urgent_cosine ? urgent_nodes : buffers_->deferred_nodes).push_back(node);
+      }
+    }
+    node_count_ += indexes.size();
+    matcher_.charge_work(indexes.size() * kCellNodeCost);
+    std::ranges::sort(urgent_nodes, std::greater(), &Candidate::cosine);
+    open_nodes(urgent_nodes);
+    if (buffers_->deferred_nodes.size() > kMaxDeferredNodeCount) open_deferred_nodes();
+  }
+  return matcher_.get_status();
+}
+
+void CellScorer::open_nodes(CountedVector<Candidate>& nodes) {
+  std::size_t rank = 0;
+  const auto select_chunk = [&](std::array<NearNode, kOpenedChunkSize>& chunk) {
+    std::size_t count = 0;
+    for (; rank < nodes.size() && count < chunk.size(); ++rank) {
+      if (!may_reach_balls(nodes[rank])) continue;
+      queue_.prefetch_node(nodes[rank].index);
+      chunk[count++] = {nodes[rank].index, graph::convert_to_length(nodes[rank].cosine)};
+    }
+    prefetches_.issue_prefetches();
+    return std::span(chunk).first(count);
+  };
+  // The groups of one chunk are prefetched while the previous chunk is opened.
+  std::array<std::array<NearNode, kOpenedChunkSize>, 2> chunks;
+  std::span<NearNode> next_chunk = select_chunk(chunks[0]);
+  for (std::size_t step = 1; !next_chunk.empty() && !matcher_.is_stopped(); ++step) {
+    const std::span<NearNode> chunk = std::exchange(next_chunk, select_chunk(chunks[step % 2]));
+    const std::size_t member_count = queue_.get_member_count();
+    for (const NearNode node : merchant_bounds_ ? merchant_bounds_->select_nodes(chunk) : chunk)
+      queue_.add_node(node.index, node.distance);
+    queue_.offer_all_rows();
+    matcher_.charge_work((queue_.get_member_count() - member_count) * kMemberCost);
+    update_balls();
+  }
+  nodes.clear();
+}
+
+}  // namespace kestrel::hot

@@ -1,0 +1,54 @@
+// The node stage of a scan of the cells. Its photo stage is that of the graph search.
+#pragma once
+
+#include "base/lease.h"
+#include "index/cells/cell_search.h"
+#include "index/hot/candidate_queue.h"
+#include "index/hot/merchant_bounds.h"
+
+namespace kestrel::hot {
+
+// Borrows its arguments. Not thread-safe.
+class CellScorer final : public cells::NodeScorer {
+ public:
+  CellScorer(RowMatcher& matcher, const cells::StopRule& rule);
+
+  // Returns the matcher's query without a filter.
+  cells::CellQuery make_cell_query() const;
+  Status score_nodes(const cells::NodeBatch& batch) override;
+  // Offers the rows of the nodes that score_nodes has deferred. Call it after a scan.
+  void open_deferred_nodes() { open_nodes(buffers_->deferred_nodes); }
+
+  std::size_t get_distance_count() const { return node_count_ + queue_.get_member_count(); }
+
+ private:
+  struct Candidate {
+    std::uint32_t index;
+    float cosine;
+    float min_cosine;  // Of the node's vector and its members.
+  };
+  struct Buffers {
+    CountedVector<Candidate> urgent_nodes;    // Their own vectors lie in a ball.
+    CountedVector<Candidate> deferred_nodes;  // A smaller ball may exclude them later.
+  };
+
+  bool may_reach_balls(const Candidate& node) const;
+  // Clears `nodes`.
+  void open_nodes(CountedVector<Candidate>& nodes);
+  void update_balls();
+
+  RowMatcher& matcher_;
+  const graph::Layer& layer_;
+  simd::PrefetchBatch prefetches_;
+  CandidateQueue queue_;
+  std::optional<MerchantBounds> merchant_bounds_;
+  Lease<Buffers> buffers_;
+  std::size_t node_count_ = 0;
+};
+
+// Returns Candidate::min_cosine.
+inline float get_min_member_cosine(const graph::Node& node) {
+  return graph::convert_to_cosine(graph::decode_length(node.radius));
+}
+
+}  // namespace kestrel::hot
