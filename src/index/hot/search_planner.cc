@@ -77,12 +77,14 @@ class IndexSearch {
     }
     if (query_.goal != SearchGoal::kBestMatch) {
       ASSIGN_OR_RETURN(const bool has_hits, search_graph());
-      if (!has_hits) return scan_hits(/*seeks_last_hit=*/true);
+      if (!has_hits) return scan_hits(&cells::CalibratedRules::last_hit);
       if (hits_.get_best_score() >= target_.sufficient_best_score) return {};
       if (query_.goal == SearchGoal::kHits) return measure_base_distances();
     }
+    // Under a cap, each hit is the best match of a merchant.
+    if (hits_.get_max_per_merchant() > 0) return scan_hits(&cells::CalibratedRules::first_hit);
     matcher_.raise_min_score(index::get_min_match_score(hits_));
-    return scan_hits(/*seeks_last_hit=*/false);
+    return scan_hits(nullptr);
   }
 
  private:
@@ -184,8 +186,9 @@ class IndexSearch {
     return matcher_.get_status();
   }
 
-  // The calibrated scan for the best match, and possibly for the other hits.
-  Status scan_hits(bool seeks_last_hit) {
+  // The calibrated scan for the best match, and for the other hits if they have a rule.
+  Status scan_hits(cells::HitRule cells::CalibratedRules::*last_hit_rule) {
+    const bool seeks_last_hit = last_hit_rule != nullptr;
     if (seeks_last_hit) exact_scan_.select_merchants();
     if (!may_scan_cells()) return scan_exactly();
     offer_own_vector();
@@ -196,7 +199,8 @@ class IndexSearch {
     cells::StopRule rule{
         .first_hit =
             scale_factors(follows_walk ? rules.joint_first_hit : rules.first_hit, query_.effort)};
-    if (seeks_last_hit) rule.last_hit = scale_factors(rules.last_hit, query_.effort * widening_);
+    if (seeks_last_hit)
+      rule.last_hit = scale_factors(rules.*last_hit_rule, query_.effort * widening_);
     const bool is_proof = rule.first_hit->near_factors == cells::kExactRule.near_factors;
     if (is_proof) matcher_.use_true_bounds();
     ASSIGN_OR_RETURN(const bool has_scanned, scan_cells(rule));
