@@ -1,4 +1,6 @@
 // Measures the build time, size, recall, reads and CPU time of the cold index.
+#include <fmt/ranges.h>
+
 #include <numeric>
 #include <random>
 #include <unordered_map>
@@ -65,20 +67,19 @@ Result<OpenTier> open_tier(std::span<const ImageRow> rows, const Options& option
     ASSIGN_OR_RETURN(tier.segments.emplace_back(), ColdSegment::open(path));
     const index::IndexUsage usage = tier.segments.back()->get_usage();
     const SegmentFile& file = tier.segments.back()->get_file();
+    const Codebook& codebook = file.resident.codebook[0];
     const double row_count = usage.row_count;
     fmt::print(
         "{{\"open_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.2f}, "
-        "\"disk_bytes_per_row\": {:.1f}, \"cell_width\": {:.2f}, \"border_width\": {:.2f}, "
-        "\"filtered_width\": {:.2f}, \"far_width\": {:.2f}, \"secondary_width\": {:.2f}, "
-        "\"nodes_per_row\": {:.2f}, "
-        "\"node_fine_bytes\": {}, \"member_fine_bytes\": {}}}\n",
+        "\"disk_bytes_per_row\": {:.1f}, \"nodes_per_row\": {:.2f}, \"radius_bytes\": {}, "
+        "\"node_fine_bytes\": {}, \"member_fine_bytes\": {}, "
+        "\"first_hit_factors\": [{:.2f}], \"last_hit_factors\": [{:.2f}]}}\n",
         std::chrono::duration<double>(Clock::now() - start_time).count(),
         usage.memory_bytes / row_count, usage.disk_bytes / row_count,
-        file.header.scan_widths.cell_width, file.header.scan_widths.border_width,
-        file.header.scan_widths.filtered_width, file.header.scan_widths.far_width,
-        file.header.scan_widths.secondary_width, file.resident.signs.size() / row_count,
-        file.resident.codebook[0].nodes.format.fine_bytes,
-        file.resident.codebook[0].members.format.fine_bytes);
+        file.resident.get_node_count() / row_count, codebook.radius_bytes,
+        codebook.nodes.format.fine_bytes, codebook.members.format.fine_bytes,
+        fmt::join(file.header.calibration.rules.first_hit.near_factors, ", "),
+        fmt::join(file.header.calibration.rules.last_hit.near_factors, ", "));
   }
   return tier;
 }

@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "cold/measurement.h"
+#include "index/cells/cell_search.h"
 #include "index/cold/format/arrays.h"
-#include "index/cold/search/cell_frontier.h"
 #include "index/cold/search/segment_search.h"
 
 namespace kestrel::cold {
@@ -53,8 +53,7 @@ class Comparison {
   explicit Comparison(const ColdSegment& segment)
       : segment_(segment),
         resident_(segment.get_file().resident),
-        basis_(resident_.codebook[0].basis),
-        quantizer_(resident_.codebook[0].nodes) {}
+        basis_(resident_.codebook[0].basis) {}
 
   Status add_query(const Vector& vector) {
     const auto visibility = MerchantFilter::make_unrestricted();
@@ -65,12 +64,7 @@ class Comparison {
     RETURN_IF_ERROR(target.status);
     query_ = basis_.rotate_vector(vector);
     max_distance_ = 2 - 2 * hits.get_score_bound();
-    const simd::CentroidQuery centroid_query(simd::quantize_vector(vector));
-    CellFrontier frontier(resident_.tree, centroid_query);
-    frontier.set_scan_width(segment_.get_file().header.scan_widths.cell_width);
-    frontier.queue_clusters(max_distance_);
-    for (const std::uint32_t cell_index :
-         frontier.pop_cells(SIZE_MAX, max_distance_, max_distance_)) {
+    for (const std::uint32_t cell_index : list_scanned_cells(hits.get_score_bound())) {
       const Cell& cell = resident_.cells[cell_index];
       std::vector<LookupEntry> entries;
       for (std::uint32_t row = cell.first_row; row < cell.first_row + cell.row_count; ++row) {
@@ -92,21 +86,41 @@ class Comparison {
   }
 
  private:
+  std::vector<std::uint32_t> list_scanned_cells(float score_bound) const {
+    struct CellLister : cells::NodeScorer {
+      using NodeScorer::NodeScorer;
+      Status score_nodes(const cells::NodeBatch& /*batch*/) override { return {}; }
+      bool accept_cell(std::uint32_t cell) override {
+        cell_indexes.push_back(cell);
+        return false;
+      }
+
+      std::vector<std::uint32_t> cell_indexes;
+    };
+    const cells::StopRule rule{.last_hit = segment_.get_file().header.calibration.rules.last_hit};
+    CellLister lister(rule);
+    lister.set_scores(score_bound, score_bound);
+    cells::ScanStatistics statistics;
+    cells::scan_cells(*resident_.cell_index, {.vector = convert_to_cell_basis(query_)}, lister,
+                      statistics)
+        .IgnoreError();
+    return lister.cell_indexes;
+  }
+
   // Returns the squared distance of `point` by its signs, and the variance of that estimate.
   std::pair<float, float> estimate_by_signs(Vector point, const Vector& centroid) const {
     Vector offset = query_;
     add_scaled_vector(centroid, -1, offset);
     add_scaled_vector(centroid, -1, point);
     const float norm = normalize_in_place(point);
-    for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      point[axis] = std::copysign(quantizer_.axis_deviations[axis], point[axis]);
-    }
-    const CodeAccuracy& accuracy = quantizer_.sign_accuracy;
+    for (float& component : point) component = std::copysign(0.125F, component);
+    // The accuracy of the signs of normally distributed components.
+    constexpr CodeAccuracy kAccuracy{.mean_cosine = 0.8F, .orthogonal_deviation = 0.0945F};
     const float squared_offset = compute_dot_product(offset, offset);
-    const float deviation = 2 * norm * accuracy.orthogonal_deviation *
+    const float deviation = 2 * norm * kAccuracy.orthogonal_deviation *
                             std::sqrt(std::min(max_distance_, squared_offset));
     return {squared_offset +
-                norm * (norm - 2 * compute_dot_product(offset, point) / accuracy.mean_cosine),
+                norm * (norm - 2 * compute_dot_product(offset, point) / kAccuracy.mean_cosine),
             deviation * deviation};
   }
 
@@ -146,7 +160,6 @@ class Comparison {
   const ColdSegment& segment_;
   const ResidentSections& resident_;
   const ResidualBasis& basis_;
-  const ResidualQuantizer& quantizer_;
   Vector query_{};
   float max_distance_ = 0;
   Stage row_signs_{"signs of each row", 9};

@@ -23,13 +23,6 @@ class IndexPair {
     cold_segment_ = cold::ColdSegment::open(cold_path_).value();
   }
 
-  // A small segment keeps an effort of 1, because that is cheap. This gives it that of a large one.
-  void set_match_effort(float match_effort) {
-    cold::SegmentFile file = cold::SegmentFile::open(cold_path_).value();
-    file.match_effort = match_effort;
-    cold_segment_ = std::make_unique<cold::ColdSegment>(std::move(file));
-  }
-
   MeasuredIndex get_index(Tier tier) const {
     if (tier == Tier::kHot) return {hot_index_.get(), hot::search_indexes};
     return {cold_segment_.get(), cold::search_segments};

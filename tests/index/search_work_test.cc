@@ -8,24 +8,19 @@ struct ExpectedWork {
   Tier tier;
   bool has_match;
   Method method;
-  std::optional<float> match_effort;  // Replaces the calibrated one.
   double mean_work;
 };
 
 // A change that moves one of these needs the cost check of docs/index-performance.md.
 constexpr ExpectedWork kExpectedWork[] = {
-    {Tier::kHot, true, Method::kHits, {}, 28'300},
-    {Tier::kHot, false, Method::kHits, {}, 40'600},
-    {Tier::kHot, true, Method::kTwoSteps, {}, 41'400},
-    {Tier::kHot, false, Method::kTwoSteps, {}, 112'000},
-    {Tier::kCold, true, Method::kHits, {}, 273'200},
-    {Tier::kCold, false, Method::kHits, {}, 572'300},
-    {Tier::kCold, true, Method::kTwoSteps, {}, 432'500},
-    {Tier::kCold, false, Method::kTwoSteps, {}, 1'952'200},
-    // At the calibrated effort, the search without a match reads most of so small a slice. A
-    // lower one stands for a large index.
-    {Tier::kCold, true, Method::kTwoSteps, 0.4F, 306'900},
-    {Tier::kCold, false, Method::kTwoSteps, 0.4F, 884'900},
+    {Tier::kHot, true, Method::kHits, 28'300},
+    {Tier::kHot, false, Method::kHits, 40'600},
+    {Tier::kHot, true, Method::kTwoSteps, 41'400},
+    {Tier::kHot, false, Method::kTwoSteps, 112'000},
+    {Tier::kCold, true, Method::kHits, 273'200},
+    {Tier::kCold, false, Method::kHits, 284'400},
+    {Tier::kCold, true, Method::kTwoSteps, 306'100},
+    {Tier::kCold, false, Method::kTwoSteps, 399'300},
 };
 
 TEST(SearchWorkTest, WorkOnADenseSliceStaysWithinATenth) {
@@ -34,9 +29,8 @@ TEST(SearchWorkTest, WorkOnADenseSliceStaysWithinATenth) {
                                     {.row_count = 100'000, .query_count = 500})
           .value();
   // With one thread, the builds are deterministic.
-  IndexPair indexes(data.rows, /*thread_count=*/1);
+  const IndexPair indexes(data.rows, /*thread_count=*/1);
   for (const ExpectedWork& expected : kExpectedWork) {
-    if (expected.match_effort) indexes.set_match_effort(*expected.match_effort);
     double work = 0;
     std::size_t search_count = 0;
     for (std::size_t index = 0; index < data.queries.size(); ++index) {

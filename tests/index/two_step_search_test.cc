@@ -7,8 +7,6 @@ namespace kestrel::search_cost {
 namespace {
 
 constexpr std::size_t kThreadCount = 4;
-// About the match effort of a partition of millions of rows.
-constexpr float kLoweredEffort = 0.6F;
 
 struct Quality {
   double recall = 0;
@@ -60,10 +58,9 @@ TEST(TwoStepSearchTest, ExactScanNeedsNoSecondStep) {
 }
 
 // No planted match shows that a few products' photos differ in the direction of the queries.
-TEST(TwoStepSearchTest, LoweredEffortFindsAMatchAmongRareAlignedProducts) {
+TEST(TwoStepSearchTest, FindsAMatchAmongRareAlignedProducts) {
   const dataset::Dataset data = cold::make_mixed_dataset(50);
-  IndexPair indexes(data.rows, kThreadCount);
-  indexes.set_match_effort(kLoweredEffort);
+  const IndexPair indexes(data.rows, kThreadCount);
   const Quality hot = measure_quality(indexes, Tier::kHot, data.queries, Method::kTwoSteps);
   EXPECT_LT(hot.missing_best_share, 0.01);
   EXPECT_GT(hot.recall, 0.96);

@@ -125,9 +125,7 @@ void CellIndex::allocate_tiles(std::size_t node_count, Extent& extent) {
   std::ranges::fill(extent.min_radii, UINT8_MAX);
   std::ranges::fill(extent.min_cosines, INT8_MAX);
   const std::size_t slot_count = get_slot_count() + extent.capacity;
-  if (has_node_ranges) {
-    node_ranges.resize(slot_count / kTileSize);
-  } else {
+  if (!has_node_ranges) {
     slot_nodes.resize(slot_count);
     std::fill_n(&slot_nodes[get_slot_count()], extent.capacity, kNoNode);
   }
@@ -168,11 +166,8 @@ void CellIndex::store_node(const EncodedNode& node, const SlotLocation& location
   if (!has_node_ranges) {
     store_shared(slot_nodes[slot], node.node);
   } else {
-    const std::uint32_t last_rank = slot % kTileSize;
-    NodeRange& range = node_ranges[slot / kTileSize];
-    KESTREL_CHECK(last_rank == 0 || node.node == range.first_node + last_rank,
+    KESTREL_CHECK(node.node == get_node(location.cell, slot),
                   "node={} does not follow its predecessor", node.node);
-    range = {node.node - last_rank, last_rank};
   }
   store_shared(extent.node_count, std::max<std::uint32_t>(
                                       extent.node_count, slot + 1 - extent.first_tile * kTileSize));
@@ -233,7 +228,7 @@ CellIndex::CellIndex(const CellCounts& counts, const CellOptions& options)
       extents(counts.extent_count + count_spare_tiles(counts, options)),
       tiles(counts.tile_count + count_spare_tiles(counts, options)),
       slot_nodes(has_node_ranges ? 0 : tiles.capacity() * kTileSize),
-      node_ranges(has_node_ranges ? tiles.capacity() : 0),
+      node_ranges(has_node_ranges ? counts.cell_count : 0),
       slot_owners(has_owners ? tiles.capacity() * kTileSize : 0) {}
 
 CellCounts CellIndex::get_counts() const {
@@ -268,6 +263,11 @@ Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout>
       index->cell_centroids.add_centroid(cell.centroid);
       sum += view_column(cell.centroid) * cell.nodes.size();
       node_count += cell.nodes.size();
+      if (options.has_node_ranges) {
+        index->node_ranges.push_back({static_cast<std::uint32_t>(index->get_slot_count()),
+                                      cell.nodes.empty() ? 0 : cell.nodes[0],
+                                      static_cast<std::uint32_t>(cell.nodes.size())});
+      }
       std::uint32_t extent = cell_index++;
       index->allocate_tiles(cell.nodes.size(), index->extents[extent]);
       for (std::size_t begin = kMaxExtentSize; begin < cell.nodes.size(); begin += kMaxExtentSize)
@@ -292,7 +292,7 @@ Status CellIndex::finish_load(std::size_t node_limit) {
                   cell_centroids.shapes.size() == counts.cell_count &&
                   counts.extent_count >= counts.cell_count &&
                   slot_nodes.size() == (has_node_ranges ? 0 : get_slot_count()) &&
-                  node_ranges.size() == (has_node_ranges ? counts.tile_count : 0) &&
+                  node_ranges.size() == (has_node_ranges ? counts.cell_count : 0) &&
                   slot_owners.size() == (has_owners ? get_slot_count() : 0) &&
                   counts.group_count > 0;
   std::size_t cell_count = 0;
@@ -309,10 +309,13 @@ Status CellIndex::finish_load(std::size_t node_limit) {
                  (extent.next_extent > index && extent.next_extent < counts.extent_count));
   }
   std::size_t node_count = 0;
-  for (std::size_t slot = 0; is_valid && slot < get_slot_count(); ++slot) {
-    const std::uint32_t node = get_node(slot);
-    is_valid = node == kNoNode || node < node_limit;
+  for (const std::uint32_t node : slot_nodes.get_span()) {
+    is_valid &= node == kNoNode || node < node_limit;
     node_count += node != kNoNode ? 1 : 0;
+  }
+  for (const NodeRange& range : node_ranges.get_span()) {
+    is_valid &= std::size_t{range.first_node} + range.node_count <= node_limit;
+    node_count += range.node_count;
   }
   node_count_ = node_count;
   if (is_valid) return {};
@@ -428,7 +431,7 @@ std::vector<std::optional<SlotLocation>> CellIndex::locate_nodes(
         const std::uint32_t begin = extents[extent].first_tile * kTileSize;
         const std::uint32_t end = begin + load_shared(extents[extent].node_count);
         for (std::uint32_t slot = begin; slot < end; ++slot) {
-          const std::uint32_t node = get_node(slot);
+          const std::uint32_t node = get_node(cell, slot);
           if (node < is_listed.size() && is_listed[node])
             locations[node] = {group, cell, extent, slot};
         }

@@ -38,8 +38,8 @@ struct CellOptions {
   // The number of ranges of radii in a cell. Within each, the nodes are ordered by their cosine, so
   // that those of a tile have similar bounds. 0 keeps the order of the layout.
   std::size_t shell_count = 2;
-  // The nodes of each cell have consecutive numbers below 2^28 and keep their order, which saves 4
-  // bytes per node. Such an index is immutable.
+  // The nodes of each cell have consecutive numbers and keep their order, which saves 4 bytes per
+  // node. Such an index is immutable, and takes no NodeFilter.
   bool has_node_ranges = false;
   bool has_owners = true;
   // Every search considers the cells of this many nearest groups, in the order of their distance.
@@ -83,10 +83,11 @@ struct Group {
   std::uint32_t holds_outliers;  // 0 or 1. Searches apply only true bounds to such a group.
 };
 
-// The nodes of one tile, with CellOptions::has_node_ranges.
+// The nodes of one cell, with CellOptions::has_node_ranges.
 struct NodeRange {
-  std::uint32_t first_node : 28;
-  std::uint32_t last_rank : 4;
+  std::uint32_t first_slot;
+  std::uint32_t first_node;
+  std::uint32_t node_count;
 };
 
 struct SlotLocation {
@@ -143,11 +144,13 @@ class CellIndex {
   std::size_t get_slot_count() const { return tiles.size() * kTileSize; }
   std::size_t get_memory_bytes() const;
 
-  // Returns kNoNode for an unused slot.
-  std::uint32_t get_node(std::size_t slot) const {
-    if (!has_node_ranges) return load_shared(slot_nodes[slot]);
-    const NodeRange range = node_ranges[slot / kTileSize];
-    return slot % kTileSize <= range.last_rank ? range.first_node + slot % kTileSize : kNoNode;
+  // Both return kNoNode for an unused slot. The first requires that there are no node ranges.
+  std::uint32_t get_node(std::size_t slot) const { return load_shared(slot_nodes[slot]); }
+  std::uint32_t get_node(std::uint32_t cell, std::size_t slot) const {
+    if (!has_node_ranges) return get_node(slot);
+    const NodeRange range = node_ranges[cell];
+    const std::uint32_t rank = slot - range.first_slot;
+    return rank < range.node_count ? range.first_node + rank : kNoNode;
   }
   // The slot of a cell's node by its rank in the layout. Requires has_node_ranges.
   std::size_t get_slot(std::uint32_t cell, std::uint32_t rank) const {

@@ -116,15 +116,16 @@ Status CellScanner::score_matches() {
   for (std::size_t index = 0; index < matches.size() + kPrefetchDistance; ++index) {
     if (index < matches.size()) {
       const std::size_t tile = matches[index].tile;
-      prefetch_line(data_.has_node_ranges ? static_cast<const void*>(&data_.node_ranges[tile])
-                                          : &data_.slot_nodes[tile * kTileSize]);
+      prefetch_line(data_.has_node_ranges
+                        ? static_cast<const void*>(&data_.node_ranges[matches[index].cell])
+                        : &data_.slot_nodes[tile * kTileSize]);
       if (tests_owners) prefetch_line(&data_.slot_owners[tile * kTileSize]);
     }
     if (index < kPrefetchDistance) continue;
     const auto [tile, slot_mask, cell] = matches[index - kPrefetchDistance];
     for (std::uint32_t mask = slot_mask; mask != 0; mask &= mask - 1) {
       const std::size_t slot = tile * kTileSize + std::countr_zero(mask);
-      nodes_[node_count] = data_.get_node(slot);
+      nodes_[node_count] = data_.get_node(cell, slot);
       slots_[node_count] = slot;
       cells_[node_count] = cell;
       bool is_accepted = nodes_[node_count] != kNoNode;
@@ -141,6 +142,7 @@ Status CellScanner::score_matches() {
 
 Status CellScanner::scan_batch() {
   constexpr std::size_t kMaxBatchSize = 128;
+  constexpr std::size_t kMaxMatchCount = 512;
   constexpr std::size_t kPrefetchDistance = 8;
   std::array<SignTest, kPrefetchDistance> tests;
   std::size_t prepared_count = 0;
@@ -156,7 +158,8 @@ Status CellScanner::scan_batch() {
     scan_tiles(queue_[index].cell.index, data_.extents[queue_[index].extent].first_tile,
                tests[index % tests.size()]);
     // One cell may have any number of extents.
-    if (index % kMaxBatchSize == kMaxBatchSize - 1) RETURN_IF_ERROR(score_matches());
+    if (index % kMaxBatchSize == kMaxBatchSize - 1 || match_count_ >= kMaxMatchCount)
+      RETURN_IF_ERROR(score_matches());
   }
   queue_.clear();
   listed_count_ = scanned_count_ = 0;

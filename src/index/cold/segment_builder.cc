@@ -58,13 +58,12 @@ class SegmentWriter {
   Status write_segment() {
     header_.row_count = layout_.input_indexes.size();
     header_.graph_row_count = resident_.graph_row_count = layout_.graph_row_count;
-    resident_.tree = std::move(layout_.tree);
     resident_.cells = copy_to_huge_array(layout_.cells);
     resident_.duplicate_sets = copy_to_huge_array(layout_.duplicate_sets);
     RETURN_IF_ERROR(write_row_pages());
     const MemoryPlan plan = store_attributes();
-    RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this), plan,
-                                 thread_count_, resident_));
+    RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this),
+                                 std::move(layout_.groups), plan, thread_count_, resident_));
     RETURN_IF_ERROR(write_lookup_tables(plan));
     RETURN_IF_ERROR(write_resident_sections());
     RETURN_IF_ERROR(write_header(file_, header_));
@@ -180,15 +179,18 @@ class SegmentWriter {
   Status write_resident_sections() {
     Status status;
     std::size_t section_index = 0;
-    resident_.visit_sections([&](const auto& array) {
-      const std::string_view bytes = view_array_bytes(array);
+    const auto write_section = [&](std::string_view bytes) {
       header_.sections.at(section_index++) = {
           .first_page = header_.page_count,
           .byte_count = bytes.size(),
           .checksum = compute_checksum(bytes, header_.salt + header_.page_count)};
       if (status.ok()) status = file_.write_at(header_.page_count * kPageBytes, bytes);
       header_.page_count += divide_rounding_up(bytes.size(), kPageBytes);
-    });
+    };
+    resident_.visit_sections([&](const auto& array) { write_section(view_array_bytes(array)); });
+    resident_.cell_index->visit_arrays(
+        [&](const auto& array) { write_section(view_array_bytes(array.get_span())); });
+    header_.cell_counts = resident_.cell_index->get_counts();
     return status;
   }
 

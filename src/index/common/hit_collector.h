@@ -70,6 +70,7 @@ class HitCollector {
     return hidden_scores_[0] > -1 ? std::optional(hidden_scores_[0]) : std::nullopt;
   }
 
+  std::uint32_t get_limit() const { return limit_; }
   bool is_full() const { return hits_.size() == limit_; }
   // Reports the score of a hit that precedes this result, so that no search seeks a worse match.
   void raise_best_score(float score) { min_best_score_ = std::max(min_best_score_, score); }

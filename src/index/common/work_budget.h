@@ -11,7 +11,6 @@ namespace kestrel::index {
 using WorkUnits = std::uint64_t;
 
 inline constexpr WorkUnits kScannedDistanceCost = 8;  // One vector of a prefetched batch.
-inline constexpr WorkUnits kScannedCodeCost = 1;      // One resident code of a cold segment.
 inline constexpr WorkUnits kPageReadCost = 10'000;    // One disk page, verified and scored.
 
 // Meters one node's share of a search, across all its passes and segments, and tells the index

@@ -122,8 +122,8 @@ void derive_search_data(IndexData& data, std::size_t thread_count, std::uint32_t
 }
 
 Status write_snapshot_file(IndexData& data, const Path& path, std::uint32_t version) {
-  KESTREL_CHECK(version == kVersion || version == index::kPreviousFormatVersion[Tier::kHot],
-                "version={}", version);
+  KESTREL_CHECK(version == kVersion || version == index::kPreviousHotFormatVersion, "version={}",
+                version);
   simd::GrowingArray<std::uint32_t> delisted_rows(data.rows.size());
   for (std::uint32_t row_index = 0; row_index < data.rows.size(); ++row_index) {
     if (!data.states.is_searchable(row_index, 0)) delisted_rows.push_back(row_index);

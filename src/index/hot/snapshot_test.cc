@@ -62,7 +62,7 @@ TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
 TEST_F(SnapshotTest, ConvertedPreviousVersionHasTheCellsOfTheCurrentOne) {
   data_ = dataset::make_background_dataset(kMinCellNodeCount + 100, 0, 0);
   ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount, {},
-                           index::kPreviousFormatVersion[Tier::kHot]));
+                           index::kPreviousHotFormatVersion));
   EXPECT_EQ(read_file(snapshot_path_)->at(8), 3);
   EXPECT_EQ(verify_snapshot_file(snapshot_path_).value(), data_.rows.size());
   const auto converted = std::make_unique<IndexData>();

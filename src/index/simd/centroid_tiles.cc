@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "index/simd/cold_loops.h"
+#include "index/simd/cold_kernels.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::simd {
@@ -80,13 +80,6 @@ Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index) {
     centroid[axis] = step * static_cast<float>(level);
   }
   return centroid;
-}
-
-void estimate_min_distances(const CentroidKey* keys, std::span<const ExtentTile> extents,
-                            float scan_width, float distance_error, float* min_distances) {
-  select_kernel(estimate_tile_distances, estimate_tile_distances_avx2,
-                estimate_tile_distances_avx512)(keys, extents.data(), extents.size(), scan_width,
-                                                distance_error, min_distances);
 }
 
 void compute_centroid_keys(const CentroidQuery& query, std::span<const CentroidTile> tiles,

@@ -46,17 +46,6 @@ struct CentroidQuery {
   float inverse_norm;
 };
 
-// How the rows of each cluster of a tile lie around its centroid.
-struct alignas(64) ExtentTile {
-  // The range of the rows' distances from the centroid. kEmptyClusterNorm if there is no row.
-  float min_norms[kCentroidsPerTile];
-  float max_norms[kCentroidsPerTile];
-  // The mean squared cosine between the offsets of a row and of a query: the inverse of their
-  // effective dimension.
-  float cosine_variances[kCentroidsPerTile];
-};
-inline constexpr float kEmptyClusterNorm = 1000;
-
 std::vector<CentroidTile> pack_centroids(std::span<const Vector> centroids);
 // Returns the centroid that the keys refer to, in the basis of rotate_vector.
 Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index);
@@ -65,14 +54,6 @@ Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index);
 // must be below kMaxKeyCount.
 void compute_centroid_keys(const CentroidQuery& query, std::span<const CentroidTile> tiles,
                            std::uint32_t first_index, CentroidKey* keys);
-
-// For each key, writes the lowest squared distance that a row of its cluster is likely to have.
-//
-// A row is assumed to lie no closer to the query's direction than a uniform offset of the cluster's
-// effective dimension does with a probability of about exp(-scan_width). For a very large
-// scan_width, that is the triangle inequality. `distance_error` is subtracted from each distance.
-void estimate_min_distances(const CentroidKey* keys, std::span<const ExtentTile> extents,
-                            float scan_width, float distance_error, float* min_distances);
 
 // Returns the lowest key >= min_key, or an invalid key. The size of `keys` must be a multiple of
 // kCentroidsPerTile.

@@ -12,14 +12,6 @@ using CentroidKeyKernel = void(const CentroidQuery& query, const CentroidTile* t
 // Returns the minimum of key - min_key, modulo 2^32.
 using KeyDifferenceKernel = std::uint32_t(const CentroidKey* keys, std::size_t key_count,
                                           CentroidKey min_key);
-using SignScanKernel = std::size_t(const SignTest& test, const SignCode* signs,
-                                   const std::uint8_t* norms, std::size_t row_count,
-                                   std::uint32_t* matches);
-using SignWeightKernel = float(const FixedPointVector& query, const FixedPointVector& centroid,
-                               const float* axis_weights, SignTest& test);
-using MinDistanceKernel = void(const CentroidKey* keys, const ExtentTile* extents,
-                               std::size_t tile_count, float scan_width, float distance_error,
-                               float* min_distances);
 using CodeProductKernel = void(const FixedPointVector& query, const CodeFormat& format,
                                const CodeLocation* locations, std::size_t count,
                                CodeProducts* products);
@@ -32,9 +24,6 @@ using HalfProductKernel = void(const float* query, const std::uint8_t* vectors, 
 
 CentroidKeyKernel compute_centroid_keys_avx2, compute_centroid_keys_avx512;
 KeyDifferenceKernel find_min_difference_avx2, find_min_difference_avx512;
-SignScanKernel scan_signs_avx2, scan_signs_avx512;
-SignWeightKernel prepare_sign_weights_avx2, prepare_sign_weights_avx512;
-MinDistanceKernel estimate_tile_distances_avx2, estimate_tile_distances_avx512;
 CodeProductKernel multiply_codes_avx2, multiply_codes_avx512;
 EstimateKernel convert_products_avx2, convert_products_avx512;
 PointKernel decode_point_avx2, decode_point_avx512;

@@ -13,20 +13,6 @@ __m256i broadcast_word(const void* address) {
   return _mm256_broadcastq_epi64(_mm_loadl_epi64(static_cast<const __m128i*>(address)));
 }
 
-// Returns two 32-bit partial sums for each of 4 rows.
-__m256i add_sign_weights(const SignCode* signs, const __m256i* weights) {
-  const __m256i low_bits = load_bytes(signs);
-  const __m256i high_bits = _mm256_srli_epi16(low_bits, 4);
-  __m256i sums = _mm256_setzero_si256();
-#pragma GCC unroll 4
-  for (int bit = 0; bit < 4; ++bit) {
-    const __m256i mask = _mm256_set1_epi8(static_cast<char>(1 << bit));
-    sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(low_bits & mask, weights[bit]));
-    sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(high_bits & mask, weights[bit + 4]));
-  }
-  return _mm256_madd_epi16(sums, _mm256_set1_epi16(1));
-}
-
 // Returns -1 in each byte of `bytes` that has the bit of `mask`, and 0 in the others.
 __m256i test_bits(__m256i bytes, __m256i mask) { return _mm256_cmpeq_epi8(bytes & mask, mask); }
 
@@ -82,19 +68,6 @@ __m128i add_lanes(__m256i first, __m256i second, __m256i third) {
   return _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
 }
 
-// The indexes of the set bits of each byte value, ascending.
-struct SetBitTable {
-  constexpr SetBitTable() {
-    for (unsigned value = 0; value < 256; ++value) {
-      for (unsigned bits = value, count = 0; bits != 0; bits &= bits - 1) {
-        indexes[value][count++] = __builtin_ctz(bits);
-      }
-    }
-  }
-  std::uint8_t indexes[256][8]{};
-};
-constexpr SetBitTable kSetBits;
-
 }  // namespace
 
 void compute_centroid_keys_avx2(const CentroidQuery& query, const CentroidTile* tiles,
@@ -133,48 +106,6 @@ std::uint32_t find_min_difference_avx2(const CentroidKey* keys, std::size_t key_
   __m128i half = _mm_min_epu32(_mm256_castsi256_si128(minima), _mm256_extracti128_si256(minima, 1));
   half = _mm_min_epu32(half, _mm_shuffle_epi32(half, _MM_SHUFFLE(1, 0, 3, 2)));
   return _mm_cvtsi128_si32(_mm_min_epu32(half, _mm_shuffle_epi32(half, _MM_SHUFFLE(2, 3, 0, 1))));
-}
-
-float prepare_sign_weights_avx2(const FixedPointVector& query, const FixedPointVector& centroid,
-                                const float* axis_weights, SignTest& test) {
-  return prepare_sign_weights(query, centroid, axis_weights, test);
-}
-
-void estimate_tile_distances_avx2(const CentroidKey* keys, const ExtentTile* extents,
-                                  std::size_t tile_count, float scan_width, float distance_error,
-                                  float* min_distances) {
-  estimate_tile_distances(keys, extents, tile_count, scan_width, distance_error, min_distances);
-}
-
-std::size_t scan_signs_avx2(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
-                            std::size_t row_count, std::uint32_t* matches) {
-  __m256i weights[8];
-  for (std::size_t bit = 0; bit < 8; ++bit) weights[bit] = broadcast_word(test.weights + 8 * bit);
-  const __m256i min_bits = _mm256_set1_epi32(static_cast<int>(test.norm_scale.min_bits));
-  const __m256i step_bits = _mm256_set1_epi32(static_cast<int>(test.norm_scale.step_bits));
-  const __m256 sum_factor = _mm256_set1_ps(test.sum_factor);
-  const __m256 offset = _mm256_set1_ps(test.offset);
-  const __m256 max_value = _mm256_set1_ps(test.max_value);
-  std::size_t match_count = 0;
-  for (std::uint32_t row = 0; row < row_count; row += 8) {
-    const __m256i sums =
-        _mm256_permute4x64_epi64(_mm256_hadd_epi32(add_sign_weights(signs + row, weights),
-                                                   add_sign_weights(signs + row + 4, weights)),
-                                 _MM_SHUFFLE(3, 1, 2, 0));
-    const __m256i codes = _mm256_cvtepu8_epi32(_mm_loadu_si64(norms + row));
-    const __m256 norm =
-        _mm256_castsi256_ps(_mm256_add_epi32(min_bits, _mm256_mullo_epi32(codes, step_bits)));
-    const __m256 values = norm * (norm - sum_factor * _mm256_cvtepi32_ps(sums) - offset);
-    unsigned lanes = _mm256_movemask_ps(_mm256_cmp_ps(values, max_value, _CMP_LE_OQ));
-    if (row_count - row < 8) lanes &= (1U << (row_count - row)) - 1;
-    // A loop over the matches would end unpredictably.
-    _mm256_storeu_si256(
-        reinterpret_cast<__m256i*>(matches + match_count),
-        _mm256_add_epi32(_mm256_cvtepu8_epi32(_mm_loadu_si64(kSetBits.indexes[lanes])),
-                         _mm256_set1_epi32(static_cast<int>(row))));
-    match_count += __builtin_popcount(lanes);
-  }
-  return match_count;
 }
 
 void multiply_codes_avx2(const FixedPointVector& query, const CodeFormat& format,

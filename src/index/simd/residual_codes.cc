@@ -13,23 +13,6 @@ int get_bit(const void* plane, std::size_t axis) {
   return static_cast<const std::uint8_t*>(plane)[axis % 8] >> (axis / 8) & 1;
 }
 
-std::size_t scan_signs_portable(const SignTest& test, const SignCode* signs,
-                                const std::uint8_t* norms, std::size_t row_count,
-                                std::uint32_t* matches) {
-  std::size_t match_count = 0;
-  for (std::uint32_t row = 0; row < row_count; ++row) {
-    int sum = 0;
-    for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      sum += get_bit(&signs[row], axis) * test.weights[axis] * (1 << (axis / 8 % 4));
-    }
-    const float norm = test.norm_scale.decode_norm(norms[row]);
-    if (norm * (norm - test.sum_factor * static_cast<float>(sum) - test.offset) <= test.max_value) {
-      matches[match_count++] = row;
-    }
-  }
-  return match_count;
-}
-
 int decode_value(const CodeFormat& format, const CodeLocation& location, std::size_t axis) {
   int level = 0;
   int weight = 4;
@@ -95,16 +78,9 @@ std::uint8_t NormScale::encode_norm(float norm) const {
   return (bits - min_bits + step_bits / 2) / step_bits;
 }
 
-float prepare_sign_test(const FixedPointVector& query, const FixedPointVector& centroid,
-                        const Vector& axis_weights, SignTest& test) {
-  return select_kernel(prepare_sign_weights, prepare_sign_weights_avx2,
-                       prepare_sign_weights_avx512)(query, centroid, axis_weights.data(), test);
-}
-
-std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
-                       std::size_t row_count, std::uint32_t* matches) {
-  return select_kernel(scan_signs_portable, scan_signs_avx2, scan_signs_avx512)(test, signs, norms,
-                                                                                row_count, matches);
+std::uint8_t NormScale::encode_upper_bound(float norm) const {
+  const std::uint32_t bits = std::max(std::bit_cast<std::uint32_t>(norm), min_bits);
+  return std::min<std::uint32_t>((bits - min_bits + step_bits - 1) / step_bits, UINT8_MAX);
 }
 
 void multiply_codes(const FixedPointVector& query, const CodeFormat& format,

@@ -1,5 +1,5 @@
 // The code that the cold tier keeps in memory for the direction from an origin to a point, and the
-// kernels that score it: by the sign of each axis alone, or with the magnitudes.
+// kernels that score it: the sign and the magnitude of each axis.
 // Every function is thread-safe and gives bit-identical results for every instruction set.
 #pragma once
 
@@ -42,6 +42,8 @@ struct CodeFormat {
 struct NormScale {
   static NormScale create(float min_norm, float max_norm);
   std::uint8_t encode_norm(float norm) const;
+  // Rounds up, unless `norm` exceeds the range.
+  std::uint8_t encode_upper_bound(float norm) const;
   float decode_norm(std::uint8_t code) const {
     return std::bit_cast<float>(min_bits + code * step_bits);
   }
@@ -49,26 +51,6 @@ struct NormScale {
   std::uint32_t min_bits;
   std::uint32_t step_bits;
 };
-
-// A row with norm r matches if r * (r - sum_factor * sum - offset) <= max_value, where `sum` adds
-// weights[axis] << (axis / 8 % 4) over its positive axes.
-struct SignTest {
-  alignas(64) std::int8_t weights[kDimension];
-  float sum_factor;
-  float offset;
-  float max_value;
-  NormScale norm_scale;
-};
-
-// Sets the weights, sum_factor and offset of `test`, so that sum_factor * sum + offset approximates
-// the dot product of the signs and axis_weights * (query - centroid). Returns |query - centroid|^2.
-float prepare_sign_test(const FixedPointVector& query, const FixedPointVector& centroid,
-                        const Vector& axis_weights, SignTest& test);
-
-// Writes the indexes of the matching rows in ascending order, and returns their count. `matches`
-// must hold row_count + kCodePaddingCount elements.
-std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
-                       std::size_t row_count, std::uint32_t* matches);
 
 struct CodeLocation {
   const FixedPointVector* origin;

@@ -208,6 +208,14 @@ class Builder {
   }
 
   static Result<pb::TaskResult> run_attempt(const TaskContext& context) {
+    // Only a controller of the previous release assigns such a task.
+    if (const std::uint32_t level = context.state.manifest->feature_level();
+        context.task.has_build() && !context.task.build().is_hot() &&
+        level < manifest::kCellFormatLevel) {
+      return make_error(StatusCode::kUnavailable,
+                        "a cold build needs feature_level={}, but it is {}",
+                        manifest::kCellFormatLevel, level);
+    }
     const std::uint64_t attempt_id = context.task.attempt_id();
     spdlog::info("starting {}: attempt_id={} partition_id={} estimated_row_count={}",
                  context.task.has_shuffle() ? "shuffle" : "build", attempt_id,

@@ -36,9 +36,10 @@ Status check_positions(const TaskContext& context, std::span<const ImageRow> row
 
 std::uint32_t get_format_version(const TaskContext& context) {
   const Tier tier = manifest::get_tier(context.task.build());
-  return context.state.manifest->feature_level() >= manifest::kCellFormatLevel
+  return tier == Tier::kCold ||
+                 context.state.manifest->feature_level() >= manifest::kCellFormatLevel
              ? index::kFormatVersion[tier]
-             : index::kPreviousFormatVersion[tier];
+             : index::kPreviousHotFormatVersion;
 }
 
 struct BuiltIndex {

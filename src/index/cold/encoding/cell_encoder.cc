@@ -1,7 +1,7 @@
 #include "index/cold/encoding/cell_encoder.h"
 
-#include "base/parallel_tasks.h"
-#include "index/cold/encoding/extent_builder.h"
+#include <numeric>
+
 #include "index/cold/format/arrays.h"
 
 namespace kestrel::cold {
@@ -36,15 +36,22 @@ simd::NormScale fit_norm_scale(std::span<const float> norms) {
   return simd::NormScale::create(std::ranges::min(norms), std::ranges::max(norms));
 }
 
-void add_cosines(CodeCosines cosines, float norm, CodeCosines& min_cosines) {
-  if (norm < kIdenticalDistance / 2) return;
-  min_cosines = {std::min(min_cosines.sign_cosine, cosines.sign_cosine),
-                 std::min(min_cosines.code_cosine, cosines.code_cosine)};
+void add_cosine(float cosine, float norm, float& min_cosine) {
+  if (norm >= kIdenticalDistance / 2) min_cosine = std::min(min_cosine, cosine);
 }
 
+// Returns the distance from `row` to the point of a code, as a search would compute it.
+float measure_error(const ResidualQuantizer& quantizer, const simd::CodeLocation& code, float norm,
+                    const Vector& row) {
+  DistanceEstimate estimate;
+  quantizer.estimate_distances(convert_to_fixed_point(row), {&code, 1}, &norm, &estimate);
+  return std::sqrt(std::max(estimate.point_distance, 0.0F));
+}
+
+// Between the directions of one cell and their codes.
 struct MinCosines {
-  CodeCosines nodes;
-  CodeCosines members;
+  float nodes = 1;
+  float members = 1;
 };
 
 // The residuals of consecutive nodes or members.
@@ -57,10 +64,34 @@ struct Residuals {
   std::vector<float> norms;
 };
 
+struct Members {
+  Residuals residuals;
+  std::vector<std::pair<simd::FixedPointVector, const Vector*>> origins_and_rows;
+};
+
+// The kernels read beyond a code, where another thread may write.
+using CodeBuffer = std::array<std::uint8_t, 4 * sizeof(simd::SignCode)>;
+
+// Sets the nodes of each cell, and converts its centroid to the basis of the cells::CellIndex.
+void complete_groups(const ResidentSections& resident, std::span<cells::GroupLayout> groups) {
+  const Cell* cell = resident.cells.data();
+  for (cells::GroupLayout& group : groups) {
+    for (auto& [centroid, nodes] : group.cells) {
+      centroid = convert_to_cell_basis(
+          resident.codebook[0].basis.rotate_vector(simd::undo_rotation(centroid)));
+      nodes.resize(cell->node_count);
+      std::iota(nodes.begin(), nodes.end(), cell++->first_node);
+    }
+  }
+}
+
 class CellEncoder {
  public:
   CellEncoder(const VectorReader& read_vectors, ResidentSections& resident)
-      : read_vectors_(read_vectors), resident_(resident), codebook_(resident.codebook[0]) {}
+      : read_vectors_(read_vectors),
+        resident_(resident),
+        codebook_(resident.codebook[0]),
+        min_cosines_(resident.cells.size()) {}
 
   Status train_codebook(const MemoryPlan& plan) {
     Residuals nodes;
@@ -99,30 +130,23 @@ class CellEncoder {
     return {};
   }
 
-  Status encode_group(std::size_t group, MinCosines& min_cosines) const {
-    CentroidTree& tree = resident_.tree;
-    const std::uint32_t first_cell = tree.groups[group].first_cell;
-    const std::uint32_t end_cell = tree.groups[group + 1].first_cell;
-    if (first_cell == end_cell) return {};
-    const Cell& last_cell = resident_.cells[end_cell - 1];
-    ExtentBuilder group_extent(
-        tree.group_tiles, group,
-        last_cell.first_row + last_cell.row_count - resident_.cells[first_cell].first_row);
-    std::vector<CellSample> samples;
-    for (std::uint32_t cell = first_cell; cell < end_cell; ++cell) {
-      if (resident_.cells[cell].row_count == 0) continue;
-      ASSIGN_OR_RETURN(std::vector<Vector> vectors, read_cell(resident_.cells[cell]));
-      ExtentBuilder cell_extent(tree.get_cell_tiles(group), cell - first_cell, vectors.size());
-      cell_extent.add_rows(vectors);
-      cell_extent.write_extent(&tree.cell_extents[tree.groups[group].first_tile]);
-      samples.push_back(cell_extent.sample_rows(vectors));
-      group_extent.add_rows(vectors);
-      encode_cell(cell, vectors, min_cosines);
-    }
-    smooth_cosine_variances(samples, {&tree.cell_extents[tree.groups[group].first_tile],
-                                      tree.get_cell_tiles(group).size()});
-    group_extent.write_extent(tree.group_extents.data());
+  // A cells::NodeReader that also stores the cell's codes.
+  Status encode_nodes(std::span<const std::uint32_t> nodes, std::span<cells::NodeShape> shapes) {
+    const std::uint32_t cell_index =
+        std::ranges::upper_bound(resident_.cells, nodes[0], {}, &Cell::first_node) -
+        resident_.cells.begin() - 1;
+    ASSIGN_OR_RETURN(std::vector<Vector> vectors, read_cell(resident_.cells[cell_index]));
+    rotate_vectors(vectors);
+    std::ranges::fill(shapes, cells::NodeShape{.signs = 0});
+    encode_cell(cell_index, vectors, shapes);
     return {};
+  }
+
+  void store_min_cosines() const {
+    for (const MinCosines& cosines : min_cosines_) {
+      codebook_.nodes.add_cosine(cosines.nodes);
+      codebook_.members.add_cosine(cosines.members);
+    }
   }
 
  private:
@@ -164,18 +188,19 @@ class CellEncoder {
     return nodes;
   }
 
-  void add_members(const simd::CodeLocation& node, float norm, std::span<const Vector> rows,
-                   Residuals& members) const {
+  // Returns the node's decoded point.
+  simd::FixedPointVector add_members(const simd::CodeLocation& node, float norm,
+                                     std::span<const Vector> rows, Residuals& members) const {
     simd::FixedPointVector point;
     simd::decode_point(codebook_.nodes.format, node, norm, point);
     const Vector origin = convert_from_fixed_point(point);
     for (const Vector& row : rows) members.add_point(origin, row);
+    return point;
   }
 
-  // Overwrites `vectors`.
-  void encode_cell(std::uint32_t cell_index, std::span<Vector> vectors,
-                   MinCosines& min_cosines) const {
-    rotate_vectors(vectors);
+  // `vectors` are rotated.
+  void encode_cell(std::uint32_t cell_index, std::span<const Vector> vectors,
+                   std::span<cells::NodeShape> shapes) {
     const simd::FixedPointVector& centroid = resident_.centroids[cell_index] =
         convert_to_fixed_point(compute_mean(vectors));
     const Vector origin = convert_from_fixed_point(centroid);
@@ -184,76 +209,87 @@ class CellEncoder {
     Residuals nodes;
     for (const auto rows : rows_by_node) nodes.add_point(origin, compute_mean(rows));
     cell.norm_scale = fit_norm_scale(nodes.norms);
-    Residuals members;
-    std::vector<Vector> node_directions;  // One per member.
+    Members members;
+    const std::size_t norm_offset = codebook_.nodes.format.get_magnitude_bytes();
     for (std::size_t index = 0; index < rows_by_node.size(); ++index) {
-      const std::size_t node = cell.first_node + index;
-      simd::SignCode* const signs = &resident_.signs[node];
-      std::uint8_t* const magnitudes =
-          &resident_.magnitudes[node * codebook_.nodes.format.get_magnitude_bytes()];
-      resident_.norms[node] = cell.norm_scale.encode_norm(nodes.norms[index]);
-      // The kernels read beyond a code, where another thread may write.
-      std::array<std::uint8_t, 3 * sizeof(*signs)> code{};
-      add_cosines(codebook_.nodes.encode_direction(nodes.directions[index], signs, code.data()),
-                  nodes.norms[index], min_cosines.nodes);
-      std::copy_n(code.begin(), codebook_.nodes.format.get_magnitude_bytes(), magnitudes);
-      if (rows_by_node[index].size() == 1) continue;
-      add_members({&centroid, signs, code.data()},
-                  cell.norm_scale.decode_norm(resident_.norms[node]), rows_by_node[index], members);
-      node_directions.resize(members.norms.size(), nodes.directions[index]);
+      simd::SignCode signs = 0;
+      CodeBuffer code{};
+      add_cosine(codebook_.nodes.encode_direction(nodes.directions[index], &signs, code.data()),
+                 nodes.norms[index], min_cosines_[cell_index].nodes);
+      code[norm_offset] = cell.norm_scale.encode_norm(nodes.norms[index]);
+      const simd::CodeLocation location{&centroid, &signs, code.data()};
+      const float norm = cell.norm_scale.decode_norm(code[norm_offset]);
+      const std::span<const Vector> rows = rows_by_node[index];
+      float radius = 0;
+      shapes[index].signs = signs;
+      for (const Vector& row : rows) {
+        radius = std::max(radius, measure_error(codebook_.nodes, location, norm, row));
+        shapes[index].photos.push_back(convert_to_cell_basis(row));
+      }
+      cell.max_radius = std::max(cell.max_radius, radius);
+      code[norm_offset + 1] = kRadiusScale.encode_upper_bound(radius);
+      std::copy_n(code.begin(), codebook_.get_node_bytes(),
+                  &resident_.node_codes[(cell.first_node + index) * codebook_.get_node_bytes()]);
+      if (rows.size() == 1) continue;
+      const simd::FixedPointVector point = add_members(location, norm, rows, members.residuals);
+      for (const Vector& row : rows) members.origins_and_rows.emplace_back(point, &row);
     }
-    if (members.norms.empty()) return;
-    cell.member_cosine_variance =
-        std::max(measure_cosine_variance(members.directions, members.directions, kRowsPerBlock),
-                 measure_cosine_variance(members.directions, node_directions, kRowsPerBlock));
-    encode_members(members, cell, min_cosines.members);
+    if (!members.origins_and_rows.empty())
+      encode_members(members, cell, min_cosines_[cell_index].members);
   }
 
-  void encode_members(const Residuals& members, Cell& cell, CodeCosines& min_cosines) const {
-    cell.member_norm_scale = fit_norm_scale(members.norms);
+  void encode_members(const Members& members, Cell& cell, float& min_cosine) const {
+    const auto& [directions, norms] = members.residuals;
+    cell.member_norm_scale = fit_norm_scale(norms);
     const std::size_t byte_count = codebook_.get_member_bytes();
-    std::uint8_t* code =
+    std::uint8_t* output =
         &resident_.member_codes[resident_.nodes.count_members(cell.first_row) * byte_count];
-    for (std::size_t index = 0; index < members.norms.size(); ++index, code += byte_count) {
-      add_cosines(codebook_.members.encode_direction(members.directions[index], code,
-                                                     code + sizeof(simd::SignCode)),
-                  members.norms[index], min_cosines);
-      code[byte_count - 1] = cell.member_norm_scale.encode_norm(members.norms[index]);
+    for (std::size_t index = 0; index < norms.size(); ++index) {
+      CodeBuffer code{};
+      std::uint8_t* const magnitudes = &code[sizeof(simd::SignCode)];
+      add_cosine(codebook_.members.encode_direction(directions[index], code.data(), magnitudes),
+                 norms[index], min_cosine);
+      code[byte_count - 1] = cell.member_norm_scale.encode_norm(norms[index]);
+      const float norm = cell.member_norm_scale.decode_norm(code[byte_count - 1]);
+      const auto& [origin, row] = members.origins_and_rows[index];
+      const float error =
+          measure_error(codebook_.members, {&origin, code.data(), magnitudes}, norm, *row);
+      cell.max_member_error =
+          std::max(cell.max_member_error, (error - kRoundingDistance / 2) / norm);
+      output = std::copy_n(code.begin(), byte_count, output);
     }
   }
 
   const VectorReader& read_vectors_;
   ResidentSections& resident_;
   Codebook& codebook_;
+  std::vector<MinCosines> min_cosines_;  // By cell.
 };
 
 }  // namespace
 
-Status encode_cells(const VectorReader& read_vectors, const MemoryPlan& plan,
-                    std::size_t thread_count, ResidentSections& resident) {
+Status encode_cells(const VectorReader& read_vectors, std::vector<cells::GroupLayout> groups,
+                    const MemoryPlan& plan, std::size_t thread_count, ResidentSections& resident) {
   resident.codebook = simd::HugeArray<Codebook>(1);
   Codebook& codebook = resident.codebook[0];
   CellEncoder encoder(read_vectors, resident);
   RETURN_IF_ERROR(encoder.train_codebook(plan));
-  const std::size_t node_count = resident.nodes.count_nodes(resident.graph_row_count);
-  resident.signs = simd::HugeArray<simd::SignCode>(node_count + simd::kCodePaddingCount);
-  resident.norms = simd::HugeArray<std::uint8_t>(node_count + simd::kCodePaddingCount);
-  resident.magnitudes = simd::HugeArray<std::uint8_t>(
-      node_count * codebook.nodes.format.get_magnitude_bytes() + simd::kCodePaddingCount);
+  codebook.radius_bytes = plan.radius_bytes;
+  resident.node_codes = simd::HugeArray<std::uint8_t>(
+      resident.get_node_count() * codebook.get_node_bytes() + simd::kCodePaddingCount);
   resident.member_codes = simd::HugeArray<std::uint8_t>(
       resident.nodes.count_members(resident.graph_row_count) * codebook.get_member_bytes() +
       simd::kCodePaddingCount);
   resident.centroids = simd::HugeArray<simd::FixedPointVector>(resident.cells.size());
-  resident.tree.group_extents = make_empty_extents(resident.tree.group_tiles.size());
-  resident.tree.cell_extents = make_empty_extents(resident.tree.cell_tiles.size());
-  std::vector<MinCosines> min_cosines(resident.tree.groups.size() - 1);
-  RETURN_IF_ERROR(run_parallel_tasks(thread_count, min_cosines.size(), [&](std::size_t group) {
-    return encoder.encode_group(group, min_cosines[group]);
-  }));
-  for (const MinCosines& cosines : min_cosines) {
-    codebook.nodes.add_cosines(cosines.nodes);
-    codebook.members.add_cosines(cosines.members);
-  }
+  complete_groups(resident, groups);
+  cells::CellOptions options = kCellOptions;
+  options.thread_count = thread_count;
+  ASSIGN_OR_RETURN(resident.cell_index,
+                   cells::CellIndex::build(
+                       groups, std::bind_front(&CellEncoder::encode_nodes, &encoder), options));
+  for (std::uint32_t cell = 0; cell < resident.cells.size(); ++cell)
+    resident.cells[cell].first_slot = resident.cell_index->get_slot(cell, 0);
+  encoder.store_min_cosines();
   return {};
 }
 

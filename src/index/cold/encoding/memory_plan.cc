@@ -19,6 +19,7 @@ constexpr auto kUpgrades = std::to_array<Upgrade>({
     [](MemoryPlan& plan) { plan.list_chunk_bits = kCoarseChunkBits; },
     [](MemoryPlan& plan) { plan.image_filter_bits += 1; },
     [](MemoryPlan& plan) { plan.tag_format.time_bits += 1; },
+    [](MemoryPlan& plan) { plan.radius_bytes = 1; },
     [](MemoryPlan& plan) { plan.node_fine_bytes += 1; },
     [](MemoryPlan& plan) { plan.image_filter_bits += 1; },
     [](MemoryPlan& plan) { plan.product_filter_bits += 2; },
@@ -39,18 +40,21 @@ constexpr auto kUpgrades = std::to_array<Upgrade>({
     [](MemoryPlan& plan) { plan.image_filter_bits += 1; },
 });
 
-// A centroid, its tile slots and its Cell, with an allowance for groups and unused slots.
-constexpr double kBytesPerCell = 270;
+// A mean, a centroid, an extent, a Cell and half a tile, with an allowance for groups.
+constexpr double kBytesPerCell = 405;
+// A node's share of the further extents of its cell.
+constexpr double kBytesPerSlot = 0.13;
 constexpr double kBytesPerOwner = 28;
 // Row states, the node table, and the first keys of lookup pages.
 constexpr double kOtherBytesPerRow = 0.5 + 0.3125 + 0.06;
 // Below this, fixed sizes dominate, and memory does not matter.
 constexpr std::size_t kMinBudgetedImageCount = 100'000;
 
-std::size_t count_code_bytes(const SegmentCounts& counts, const MemoryPlan& plan) {
-  const std::size_t node_bytes = 3 * sizeof(simd::SignCode) + 1 + plan.node_fine_bytes;
-  const std::size_t member_bytes = 2 * sizeof(simd::SignCode) + 1 + plan.member_fine_bytes;
-  std::size_t byte_count = 0;
+double count_code_bytes(const SegmentCounts& counts, const MemoryPlan& plan) {
+  const double node_bytes =
+      3 * sizeof(simd::SignCode) + 1 + plan.node_fine_bytes + plan.radius_bytes + kBytesPerSlot;
+  const double member_bytes = 2 * sizeof(simd::SignCode) + 1 + plan.member_fine_bytes;
+  double byte_count = 0;
   for (std::size_t size = 1; size < counts.node_counts.size(); ++size) {
     byte_count +=
         counts.node_counts[size] *
@@ -62,9 +66,9 @@ std::size_t count_code_bytes(const SegmentCounts& counts, const MemoryPlan& plan
 double estimate_bytes(const SegmentCounts& counts, const MemoryPlan& plan) {
   return count_code_bytes(counts, plan) + counts.duplicate_set_count * sizeof(DuplicateSet) +
          counts.row_count * (plan.tag_format.count_bits() / 8.0 + kOtherBytesPerRow) +
-         (counts.image_count * plan.image_filter_bits +
-          counts.product_count * plan.product_filter_bits) /
-             8.0 +
+         counts.filter_bytes.value_or((counts.image_count * plan.image_filter_bits +
+                                       counts.product_count * plan.product_filter_bits) /
+                                      8) +
          counts.cell_count * kBytesPerCell + counts.owner_count * kBytesPerOwner +
          counts.category_count * (sizeof(CategoryId) + sizeof(std::uint32_t)) +
          (plan.list_chunk_bits == kCoarseChunkBits ? counts.coarse_list_bytes : 0) +
@@ -74,7 +78,7 @@ double estimate_bytes(const SegmentCounts& counts, const MemoryPlan& plan) {
 }  // namespace
 
 MemoryPlan plan_memory(const SegmentCounts& counts) {
-  constexpr double kFixedBytes = 64'000;
+  constexpr double kFixedBytes = 44'000;
   const double budget_bytes = index::kResidentBytesPerRow[Tier::kCold] *
                               std::max(counts.image_count, kMinBudgetedImageCount);
   MemoryPlan plan{

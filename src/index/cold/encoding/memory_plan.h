@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "index/cold/format/segment_format.h"
 
@@ -20,11 +21,13 @@ struct SegmentCounts {
   std::size_t category_count;
   std::size_t coarse_list_bytes;  // Of the MerchantLists.
   std::size_t fine_list_bytes;
+  std::optional<std::size_t> filter_bytes;  // Of the Bloom filters, if a converted file has them.
 };
 
 struct MemoryPlan {
   TagFormat tag_format;
   std::uint32_t min_member_count;  // See NodeTable::create.
+  std::uint32_t radius_bytes;      // See Codebook.
   // See simd::CodeFormat.
   std::uint32_t node_fine_bytes;
   std::uint32_t member_fine_bytes;

@@ -141,16 +141,20 @@ MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t>
   };
   std::array<std::size_t, kRowsPerBlock + 1> node_counts{};
   for (const std::uint8_t size : node_sizes) ++node_counts[size];
-  const MemoryPlan plan = plan_memory({.image_count = header.image_count,
-                                       .row_count = tags.size(),
-                                       .node_counts = node_counts,
-                                       .duplicate_set_count = resident.duplicate_sets.size(),
-                                       .cell_count = resident.cells.size(),
-                                       .product_count = product_count,
-                                       .owner_count = resident.get_owner_count(),
-                                       .category_count = resident.category_ids.size(),
-                                       .coarse_list_bytes = count_list_bytes(kCoarseChunkBits),
-                                       .fine_list_bytes = count_list_bytes(kFineChunkBits)});
+  const std::size_t filter_bytes = view_array_bytes(resident.lookups[kByImage].filter).size() +
+                                   view_array_bytes(resident.lookups[kByProduct].filter).size();
+  const MemoryPlan plan =
+      plan_memory({.image_count = header.image_count,
+                   .row_count = tags.size(),
+                   .node_counts = node_counts,
+                   .duplicate_set_count = resident.duplicate_sets.size(),
+                   .cell_count = resident.cells.size(),
+                   .product_count = product_count,
+                   .owner_count = resident.get_owner_count(),
+                   .category_count = resident.category_ids.size(),
+                   .coarse_list_bytes = count_list_bytes(kCoarseChunkBits),
+                   .fine_list_bytes = count_list_bytes(kFineChunkBits),
+                   .filter_bytes = filter_bytes > 0 ? std::optional(filter_bytes) : std::nullopt});
   header.tag_format = resident.tag_format = plan.tag_format;
   header.list_chunk_bits = plan.list_chunk_bits;
   const std::uint32_t time_shift = kMaxTimeBits - plan.tag_format.time_bits;

@@ -18,7 +18,8 @@ std::vector<RowTag> index_attributes(std::span<const ImageRow> rows, const RowLa
                                      ResidentSections& resident);
 
 // Plans the memory of a segment that has its cells and attributes, and stores `tags` and the nodes
-// accordingly. See group_rows for `node_sizes`.
+// accordingly. See group_rows for `node_sizes`. `product_count` is unused if `resident` has its
+// Bloom filters.
 MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t> node_sizes,
                      std::size_t product_count, SegmentHeader& header, ResidentSections& resident);
 

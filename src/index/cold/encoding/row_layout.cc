@@ -14,9 +14,9 @@ namespace {
 
 using Vectors = std::span<const simd::Int8Vector>;
 
-// With one photo per product. Photos that share a node are cheaper to scan, so their cells are
-// larger.
-constexpr std::size_t kMinMeanCellSize = 256;
+// With one photo per product, and with four. Photos that share a node are cheaper to scan.
+constexpr double kMinMeanCellSize = 384;
+constexpr double kMaxMeanCellSize = 512;
 // Bounds the quadratic packing of a cell that k-means could not split.
 constexpr std::size_t kMaxComparedBlockCount = 512;
 
@@ -108,24 +108,46 @@ void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
   std::ranges::copy(remainder.members, vector_indexes.begin() + row);
 }
 
-// Sets the cells and the tree of `layout`. Returns the vector index of each graph row.
+// The nodes of the result are indexes into `vectors`.
+std::vector<cells::GroupLayout> group_vectors(Vectors vectors,
+                                              std::span<const ProductId> product_ids,
+                                              std::size_t mean_cell_size,
+                                              std::size_t thread_count) {
+  const Clustering clustering = cluster_vectors(vectors, product_ids, mean_cell_size, thread_count);
+  const Buckets buckets(clustering.cell_indexes, clustering.cell_count);
+  std::vector<cells::GroupLayout> groups = clustering.tree.list_groups();
+  std::size_t cell_index = 0;
+  for (cells::GroupLayout& group : groups) {
+    for (cells::CellLayout& cell : group.cells) {
+      const auto members = buckets.get_members(cell_index++);
+      cell.nodes.assign(members.begin(), members.end());
+    }
+  }
+  cells::separate_outliers(vectors, groups,
+                           {.nodes_per_cell = mean_cell_size, .thread_count = thread_count});
+  return groups;
+}
+
+// Sets the cells and the groups of `layout`. Returns the vector index of each graph row.
 std::vector<std::uint32_t> arrange_graph_rows(Vectors vectors,
                                               std::span<const ProductId> product_ids,
                                               std::size_t mean_cell_size, std::size_t thread_count,
                                               RowLayout& layout) {
-  Clustering clustering = cluster_vectors(vectors, product_ids, mean_cell_size, thread_count);
-  const Buckets members(clustering.cell_indexes, clustering.cell_count);
-  layout.tree = std::move(clustering.tree);
-  for (std::size_t cell = 0; cell < clustering.cell_count; ++cell) {
-    const std::uint32_t row_count =
-        divide_rounding_up(members.get_members(cell).size(), kRowsPerBlock) * kRowsPerBlock;
-    layout.cells.push_back({.first_row = layout.graph_row_count, .row_count = row_count});
-    layout.graph_row_count += row_count;
+  layout.groups = group_vectors(vectors, product_ids, mean_cell_size, thread_count);
+  std::vector<std::span<const std::uint32_t>> members_by_cell;
+  for (const cells::GroupLayout& group : layout.groups) {
+    for (const cells::CellLayout& cell : group.cells) {
+      members_by_cell.emplace_back(cell.nodes);
+      const std::uint32_t row_count =
+          divide_rounding_up(cell.nodes.size(), kRowsPerBlock) * kRowsPerBlock;
+      layout.cells.push_back({.first_row = layout.graph_row_count, .row_count = row_count});
+      layout.graph_row_count += row_count;
+    }
   }
   std::vector vector_indexes(layout.graph_row_count, kPaddingRow);
   run_in_parallel(thread_count, layout.cells.size(), 1, [&](auto cell, auto, auto) {
-    pack_cell(members.get_members(cell), vectors, product_ids, layout.cells[cell],
-              layout.rows_per_page, vector_indexes);
+    pack_cell(members_by_cell[cell], vectors, product_ids, layout.cells[cell], layout.rows_per_page,
+              vector_indexes);
   });
   return vector_indexes;
 }
@@ -190,7 +212,8 @@ RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t product_count
 
   RowLayout layout{.rows_per_page = rows_per_page};
   const double photo_count = std::clamp(product_ids.size() / (product_count + 1.0), 1.0, 4.0);
-  const std::size_t mean_cell_size = kMinMeanCellSize * std::sqrt(photo_count);
+  const std::size_t mean_cell_size =
+      std::lerp(kMinMeanCellSize, kMaxMeanCellSize, (photo_count - 1) / 3);
   layout.input_indexes =
       arrange_graph_rows(distinct.vectors, product_ids, mean_cell_size, thread_count, layout);
   pad_to_page(layout);

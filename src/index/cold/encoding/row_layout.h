@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "index/cold/format/centroid_tree.h"
+#include "index/cold/format/segment_format.h"
 
 namespace kestrel::cold {
 
@@ -23,7 +23,7 @@ struct RowLayout {
   std::uint32_t graph_row_count = 0;
   std::vector<Cell> cells;
   std::vector<DuplicateSet> duplicate_sets;
-  CentroidTree tree;
+  std::vector<cells::GroupLayout> groups;  // See encode_cells.
 };
 
 // Keeps the photos of a product in one block, and similar blocks on one page, where possible.

@@ -7,11 +7,6 @@ void ResidentSections::derive_tables(const SegmentHeader& header) {
   for (std::uint32_t owner = 0; owner < get_owner_count(); ++owner) {
     ordinals_by_owner.push_back(assign_merchant_ordinal(merchant_ids[get_merchant_index(owner)]));
   }
-  constexpr std::size_t kSampleCount = 128;
-  for (std::size_t index = 0; index < kSampleCount && header.row_count > 0; ++index) {
-    const RowTag tag = get_tag(mix_bits(index) % header.row_count);
-    if (!is_padding(tag)) sampled_ordinals.push_back(ordinals_by_owner[tag.owner_index]);
-  }
   if (header.list_chunk_bits == 0) return;
   merchant_lists = MerchantLists(
       merchant_row_counts, header.row_count, header.list_chunk_bits,
@@ -19,8 +14,7 @@ void ResidentSections::derive_tables(const SegmentHeader& header) {
 }
 
 std::uint64_t ResidentSections::get_memory_bytes() const {
-  std::uint64_t byte_count = merchant_lists.get_memory_bytes() +
-                             view_array_bytes(sampled_ordinals).size() +
+  std::uint64_t byte_count = merchant_lists.get_memory_bytes() + cell_index->get_memory_bytes() +
                              view_array_bytes(ordinals_by_owner).size();
   visit_sections(*this, [&](const auto& array) { byte_count += view_array_bytes(array).size(); });
   return byte_count;

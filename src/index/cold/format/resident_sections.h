@@ -2,10 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 
 #include "base/merchant_filter.h"
-#include "index/cold/format/centroid_tree.h"
 #include "index/cold/format/lookup_table.h"
 #include "index/cold/format/merchant_lists.h"
 #include "index/cold/format/node_table.h"
@@ -14,7 +14,17 @@
 
 namespace kestrel::cold {
 
+// A search scans the cells that may hold a row with the query's own vector (see CentroidTree), and
+// as many more, because a query that was rounded differently may rank them lower.
+inline constexpr cells::CellOptions kCellOptions = {
+    .has_node_ranges = true, .has_owners = false, .near_group_count = 12, .base_cell_rank = 15};
+
 struct Codebook {
+  // A node's code is its magnitudes, the byte of its norm and, if memory suffices, that of its
+  // radius. The cells::CellIndex holds its signs.
+  std::size_t get_node_bytes() const {
+    return nodes.format.get_magnitude_bytes() + 1 + radius_bytes;
+  }
   // A member's code is its signs, its magnitudes and the byte of its norm.
   std::size_t get_member_bytes() const {
     return sizeof(simd::SignCode) + members.format.get_magnitude_bytes() + 1;
@@ -23,19 +33,18 @@ struct Codebook {
   ResidualBasis basis;
   ResidualQuantizer nodes;
   ResidualQuantizer members;
+  std::uint32_t radius_bytes;  // 0 or 1.
 };
 
 struct ResidentSections {
-  // Calls visit(array) for each stored array in file order.
+  // Calls visit(array) for each stored array in file order. Those of cell_index follow.
   template <typename Self, typename Visitor>
   static void visit_sections(Self& self, const Visitor& visit) {
     const auto visit_each = [&](auto&... arrays) { (visit(arrays), ...); };
-    visit_each(self.signs, self.norms, self.magnitudes, self.tags, self.duplicate_sets, self.cells,
-               self.centroids, self.tree.group_tiles, self.tree.cell_tiles, self.tree.groups,
-               self.tree.group_extents, self.tree.cell_extents, self.codebook, self.merchant_ids,
+    visit_each(self.node_codes, self.member_codes, self.nodes.chunks, self.tags,
+               self.duplicate_sets, self.cells, self.centroids, self.codebook, self.merchant_ids,
                self.merchant_row_counts, self.large_products, self.category_ids,
-               self.category_row_counts, self.time_bounds, self.delisted_masks, self.member_codes,
-               self.nodes.chunks);
+               self.category_row_counts, self.time_bounds, self.delisted_masks);
     for (auto& lookup : self.lookups) visit_each(lookup.first_keys, lookup.filter);
   }
   template <typename Visitor>
@@ -71,6 +80,7 @@ struct ResidentSections {
     return std::ranges::upper_bound(time_bounds, time_ms) - time_bounds.begin();
   }
 
+  std::uint32_t get_node_count() const { return nodes.count_nodes(graph_row_count); }
   bool is_graph_row(std::uint32_t row_index) const { return row_index < graph_row_count; }
   // Requires a graph row.
   std::uint32_t find_cell(std::uint32_t row_index) const {
@@ -97,20 +107,17 @@ struct ResidentSections {
     return duplicate_sets[index].graph_row;
   }
 
-  // One code per node, then simd::kCodePaddingCount elements.
-  simd::HugeArray<simd::SignCode> signs;
-  simd::HugeArray<std::uint8_t> norms;
-  simd::HugeArray<std::uint8_t> magnitudes;
-  // One code per member, then simd::kCodePaddingCount bytes.
+  // Both end with simd::kCodePaddingCount unused bytes. See Codebook.
+  simd::HugeArray<std::uint8_t> node_codes;
   simd::HugeArray<std::uint8_t> member_codes;
   NodeTable nodes;
   simd::HugeArray<std::uint8_t> tags;            // One per row; see TagFormat.
   simd::HugeArray<DuplicateSet> duplicate_sets;  // Ascending in both fields.
   simd::HugeArray<Cell> cells;
   simd::HugeArray<simd::FixedPointVector> centroids;  // The mean of each cell, rotated.
-  CentroidTree tree;
-  simd::HugeArray<Codebook> codebook;        // One element.
-  simd::HugeArray<MerchantId> merchant_ids;  // Ascending. Defines the merchant indexes.
+  std::unique_ptr<cells::CellIndex> cell_index;  // Has the same cells. See convert_to_cell_basis.
+  simd::HugeArray<Codebook> codebook;            // One element.
+  simd::HugeArray<MerchantId> merchant_ids;      // Ascending. Defines the merchant indexes.
   simd::HugeArray<std::uint32_t> merchant_row_counts;
   simd::HugeArray<LargeProduct> large_products;  // By ascending product ID.
   simd::HugeArray<CategoryId> category_ids;      // Ascending. Defines the category indexes.
@@ -128,7 +135,6 @@ struct ResidentSections {
 
   // Not stored.
   std::vector<MerchantOrdinal> ordinals_by_owner;
-  std::vector<MerchantOrdinal> sampled_ordinals;  // Of pseudo-random rows.
   MerchantLists merchant_lists;
 };
 

@@ -78,7 +78,6 @@ ResidualBasis ResidualBasis::train(std::span<const Vector> directions, std::uint
   const Eigen::Map<const MatrixXf> sample(directions[0].data(), kDimension, std::ssize(directions));
   const MatrixXf covariance = sample * sample.transpose() / sample.cols();
   ResidualBasis basis;
-  Eigen::Map<Matrix>(basis.covariance[0].data()) = covariance;
   Eigen::Map<Matrix>(basis.rotation[0].data()) = train_rotation(covariance, fine_bytes);
   return basis;
 }
@@ -90,9 +89,11 @@ Vector ResidualBasis::rotate_vector(const Vector& vector) const {
   return rotated;
 }
 
-float ResidualBasis::compute_relative_variance(const Vector& offset) const {
-  const Column direction = view_column(offset).normalized();
-  return kDimension * direction.dot(Eigen::Map<const Matrix>(covariance[0].data()) * direction);
+Vector convert_to_cell_basis(const Vector& rotated) {
+  Vector converted;
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    converted[axis % 8 * 8 + axis / 8] = -rotated[axis];
+  return converted;
 }
 
 void pad_sample(std::vector<Vector>& directions) {

@@ -1,4 +1,4 @@
-// The rotation that precedes the quantization of residuals, and how those spread in each direction.
+// The rotation that precedes the quantization of residuals.
 #pragma once
 
 #include <array>
@@ -17,12 +17,8 @@ struct ResidualBasis {
   static ResidualBasis train(std::span<const Vector> directions, std::uint32_t fine_bytes);
 
   Vector rotate_vector(const Vector& vector) const;
-  // Returns the variance of the directions along `offset`, which is not rotated, divided by their
-  // mean variance per axis.
-  float compute_relative_variance(const Vector& offset) const;
 
   std::array<Vector, kDimension> rotation;  // [input axis][rotated axis]
-  std::array<Vector, kDimension> covariance;
 };
 
 // Appends pseudo-random unit vectors to a sample that is too small to train on.
@@ -30,6 +26,10 @@ void pad_sample(std::vector<Vector>& directions);
 
 // Returns a unit vector that is a function of `seed`, and nearly uniform over the seeds.
 Vector make_random_direction(std::uint64_t seed);
+
+// Converts a rotated vector to the basis of the segment's cells::CellIndex. It reorders and negates
+// the axes, so that a simd::SignCode is also that index's code.
+Vector convert_to_cell_basis(const Vector& rotated);
 
 simd::FixedPointVector convert_to_fixed_point(const Vector& vector);
 Vector convert_from_fixed_point(const simd::FixedPointVector& vector);

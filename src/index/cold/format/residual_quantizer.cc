@@ -18,8 +18,6 @@ constexpr std::array<std::array<float, 8>, 3> kNormalLevels = {
      {0.128F, 0.388F, 0.657F, 0.942F, 1.256F, 1.618F, 2.069F, 2.733F}}};
 // The encoder tries each of these scales of the levels.
 constexpr std::array kTrialScales = {0.86F, 0.93F, 1.0F, 1.08F, 1.18F};
-// Covers the 5-bit weights of a sign test, relative to the offset.
-constexpr float kMaxWeightError = 0.05F;
 
 Eigen::Map<const Array> view_array(const Vector& vector) {
   return Eigen::Map<const Array>(vector.data());
@@ -132,10 +130,11 @@ ResidualQuantizer ResidualQuantizer::train(std::span<const Vector> directions,
   // The floors keep rows outside the sample's subspace encodable.
   const float fine_deviation = std::sqrt(std::max(fine_variance, coarse_variance / 2));
   const float coarse_deviation = std::sqrt(std::max(coarse_variance, fine_variance / 16));
-  ResidualQuantizer quantizer{.format = {plane_count, fine_bytes}};
-  std::fill_n(quantizer.axis_deviations.begin(), kDimension, coarse_deviation);
-  std::fill_n(quantizer.axis_deviations.begin(), fine_count, fine_deviation);
-  Eigen::Map<Array>(quantizer.axis_deviations.data()).matrix().normalize();
+  const float fine_share = static_cast<float>(fine_count) / kDimension;
+  const float norm = std::sqrt(kDimension * std::lerp(coarse_deviation * coarse_deviation,
+                                                      fine_deviation * fine_deviation, fine_share));
+  ResidualQuantizer quantizer{.coarse_deviation = coarse_deviation / norm,
+                              .format = {plane_count, fine_bytes}};
   const auto& coarse_levels = kNormalLevels[plane_count - 1];
   const auto& fine_levels = kNormalLevels[plane_count];
   const float unit =
@@ -145,26 +144,21 @@ ResidualQuantizer ResidualQuantizer::train(std::span<const Vector> directions,
     quantizer.format.levels[8 + level] = std::lround(fine_levels[level] * fine_deviation / unit);
   }
 
-  Eigen::ArrayXf sign_cosines(directions.size());
   Eigen::ArrayXf code_cosines(directions.size());
   for (Index index = 0; index < std::ssize(directions); ++index) {
     simd::SignCode signs = 0;
     std::array<std::uint8_t, 2 * sizeof(signs) + simd::kMaxFineBytes> magnitudes;
-    const CodeCosines cosines =
-        quantizer.encode_direction(directions[index], &signs, magnitudes.data());
-    sign_cosines[index] = cosines.sign_cosine;
-    code_cosines[index] = cosines.code_cosine;
+    code_cosines[index] = quantizer.encode_direction(directions[index], &signs, magnitudes.data());
   }
-  quantizer.sign_accuracy = measure_accuracy(sign_cosines);
   quantizer.code_accuracy = measure_accuracy(code_cosines);
   return quantizer;
 }
 
-CodeCosines ResidualQuantizer::encode_direction(const Vector& direction, void* signs,
-                                                std::uint8_t* magnitudes) const {
+float ResidualQuantizer::encode_direction(const Vector& direction, void* signs,
+                                          std::uint8_t* magnitudes) const {
   Vector absolute;
   Eigen::Map<Array>(absolute.data()) = view_array(direction).abs();
-  const float unit = axis_deviations.back() * kNormalLevels[format.plane_count - 1].back() /
+  const float unit = coarse_deviation * kNormalLevels[format.plane_count - 1].back() /
                      static_cast<float>(format.levels[7]);
   Vector levels;
   const float cosine = format.plane_count == 2 ? choose_levels<1>(format, unit, absolute, levels)
@@ -188,48 +182,7 @@ CodeCosines ResidualQuantizer::encode_direction(const Vector& direction, void* s
   for (std::size_t axis = 0; axis < std::size_t{8} * format.fine_bytes; ++axis) {
     magnitudes[axis / 8] |= (codes[axis] >> bit & 1) << (axis % 8);
   }
-  return {(view_array(absolute) * view_array(axis_deviations)).sum(), cosine};
-}
-
-simd::SignTest ResidualQuantizer::make_sign_test(const simd::FixedPointVector& query,
-                                                 const simd::FixedPointVector& centroid,
-                                                 simd::NormScale norm_scale,
-                                                 const SignBounds& bounds) const {
-  // The margin for the offset of the query's own row from its node.
-  constexpr float kOwnRowDeviationCount = 6;
-  simd::SignTest test;
-  const float squared_offset = simd::prepare_sign_test(query, centroid, axis_deviations, test);
-  // The offset's component across a node's direction is at most the node's distance.
-  const float squared_across = std::min(bounds.max_distance + bounds.node_excess, squared_offset);
-  const auto& [mean_cosine, min_cosine, parallel_deviation, orthogonal_deviation] = sign_accuracy;
-  const float parallel_variance = parallel_deviation * parallel_deviation;
-  float margin = bounds.deviation_count *
-                 std::sqrt(orthogonal_deviation * orthogonal_deviation * squared_across +
-                           parallel_variance * (squared_offset - squared_across / 2));
-  // The error of the signs and the offset of a node's nearest row are independent.
-  const float sign_excess = 2 * margin * norm_scale.decode_norm(UINT8_MAX / 2);
-  float node_excess =
-      std::sqrt(sign_excess * sign_excess + bounds.node_excess * bounds.node_excess) - sign_excess;
-  if (bounds.own_row_offset) {
-    const float offset = std::sqrt(squared_offset);
-    const float row_offset = *bounds.own_row_offset + kIdenticalDistance;
-    const float max_norm = offset + row_offset;
-    // What the estimate of such a node can exceed its distance by, per twice its norm.
-    const float node_error = (1 + kMaxWeightError - min_cosine / mean_cosine) * max_norm;
-    const float row_error = kOwnRowDeviationCount * orthogonal_deviation * row_offset;
-    const float max_error =
-        std::sqrt(node_error * node_error + row_error * row_error) + kIdenticalDistance;
-    const float squared_row_offset = *bounds.own_row_offset * *bounds.own_row_offset;
-    node_excess = std::max(node_excess, squared_row_offset - bounds.max_distance);
-    margin = std::max(margin, max_error - (bounds.max_distance + node_excess - squared_row_offset) /
-                                              (2 * max_norm));
-  }
-  const float factor = 2 / mean_cosine;
-  test.sum_factor *= factor;
-  test.offset = factor * test.offset + 2 * margin;
-  test.max_value = bounds.max_distance + node_excess - squared_offset;
-  test.norm_scale = norm_scale;
-  return test;
+  return cosine;
 }
 
 }  // namespace kestrel::cold

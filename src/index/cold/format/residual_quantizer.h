@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <optional>
 #include <span>
 
 #include "base/vector.h"
@@ -21,43 +20,23 @@ using simd::CodeAccuracy;
 using simd::DistanceEstimate;
 using simd::kIdenticalDistance;
 
-// Which nodes of a cell must pass the first stage. Distances are squared.
-struct SignBounds {
-  float max_distance;  // Of a row.
-  float node_excess;   // How far beyond max_distance the node of such a row can lie.
-  float deviation_count;
-  // If set, the node of a row with the query's own vector passes at any max_distance, provided that
-  // the row lies at most this far from it. Not squared.
-  std::optional<float> own_row_offset;
-};
-
-// Between a direction and its signs, and between it and its whole code.
-struct CodeCosines {
-  float sign_cosine = 1;
-  float code_cosine = 1;
-};
+// Exceeds the rounding errors of a distance to a decoded point, in a build and a search together.
+inline constexpr float kRoundingDistance = 0.002F;
 
 // Stored as is. The const methods are thread-safe.
 struct ResidualQuantizer {
-  // `directions` are rotated unit vectors. The minimum cosines are those of this sample, until
-  // add_cosines lowers them.
+  // `directions` are rotated unit vectors. The minimum cosine is that of this sample, until
+  // add_cosine lowers it.
   static ResidualQuantizer train(std::span<const Vector> directions, std::uint32_t plane_count,
                                  std::uint32_t fine_bytes);
 
-  void add_cosines(CodeCosines cosines) {
-    sign_accuracy.min_cosine = std::min(sign_accuracy.min_cosine, cosines.sign_cosine);
-    code_accuracy.min_cosine = std::min(code_accuracy.min_cosine, cosines.code_cosine);
+  void add_cosine(float cosine) {
+    code_accuracy.min_cosine = std::min(code_accuracy.min_cosine, cosine);
   }
 
   // `direction` is a rotated unit vector. Writes a simd::SignCode, which need not be aligned, and
-  // format.get_magnitude_bytes() bytes.
-  CodeCosines encode_direction(const Vector& direction, void* signs,
-                               std::uint8_t* magnitudes) const;
-
-  // Returns the test of the first stage for the nodes of one cell.
-  simd::SignTest make_sign_test(const simd::FixedPointVector& query,
-                                const simd::FixedPointVector& centroid, simd::NormScale norm_scale,
-                                const SignBounds& bounds) const;
+  // format.get_magnitude_bytes() bytes. Returns the cosine between the direction and its code.
+  float encode_direction(const Vector& direction, void* signs, std::uint8_t* magnitudes) const;
 
   // Writes one estimate for each of at most simd::kMaxCodeBatchSize codes. Does not prefetch.
   void estimate_distances(const simd::FixedPointVector& query,
@@ -66,9 +45,8 @@ struct ResidualQuantizer {
     simd::estimate_distances(query, format, code_accuracy, locations, norms, estimates);
   }
 
-  Vector axis_deviations;  // Of a direction's components; a unit vector.
+  float coarse_deviation;  // Of a direction's components on the axes that are not fine.
   simd::CodeFormat format;
-  CodeAccuracy sign_accuracy;
   CodeAccuracy code_accuracy;
 };
 

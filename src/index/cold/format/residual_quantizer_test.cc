@@ -83,17 +83,6 @@ class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
     return estimates;
   }
 
-  std::vector<std::uint32_t> scan_signs(const Vector& query, float max_distance,
-                                        std::optional<float> own_row_offset = {}) const {
-    const simd::SignTest test =
-        quantizer_.make_sign_test(convert_to_fixed_point(basis_.rotate_vector(query)), centroid_,
-                                  norm_scale_, {max_distance, 0, 2.5F, own_row_offset});
-    std::vector<std::uint32_t> matches(kPaddedCount);
-    matches.resize(
-        simd::scan_signs(test, signs_.data(), norms_.data(), kVectorCount, matches.data()));
-    return matches;
-  }
-
   float compute_distance(const Vector& query, std::size_t index) const {
     Vector difference = vectors_[index];
     add_scaled_vector(query, -1, difference);
@@ -135,23 +124,6 @@ TEST_P(ColdKernelTest, EstimatesAreUnbiasedWithThePredictedDeviationAtAnyScale) 
   }
 }
 
-TEST_P(ColdKernelTest, SignsKeepTheNearRowsAndRejectMostOthers) {
-  std::size_t missed_count = 0;
-  std::size_t match_count = 0;
-  for (std::size_t row = 0; row < kVectorCount; ++row) {
-    const Vector query = perturb_vector(vectors_[row], 0.4, ~row);
-    const auto matches = scan_signs(query, compute_distance(query, row));
-    missed_count += !std::ranges::binary_search(matches, row);
-    match_count += matches.size();
-    EXPECT_THAT(scan_signs(vectors_[row], 0, 0), testing::Contains(row));
-    const Vector member = perturb_vector(vectors_[row], 0.2, ~row);
-    EXPECT_THAT(scan_signs(member, 0, std::sqrt(compute_distance(member, row))),
-                testing::Contains(row));
-  }
-  EXPECT_LT(missed_count, kVectorCount / 50);
-  EXPECT_LT(match_count, kVectorCount * kVectorCount / 50);
-}
-
 TEST_P(ColdKernelTest, DecodedPointsLieNearTheirVectors) {
   const std::vector<simd::FixedPointVector> points = decode_points();
   const std::vector<DistanceEstimate> estimates = estimate_distances(center_);
@@ -182,15 +154,10 @@ TEST_P(ColdKernelTest, EveryStageEqualsThePortableKernels) {
   for (std::uint32_t format = 0; format < 2 * (simd::kMaxFineBytes + 1); ++format) {
     encode_cell(0.5, 1 + format % 2, format / 2);
     simd::set_instruction_set(GetParam());
-    const auto actual_matches = scan_signs(vectors_[0], 0.3F);
     const auto actual_products = multiply_codes(vectors_[0]);
     const auto actual_estimates = estimate_distances(vectors_[0]);
     const auto actual_points = decode_points();
-    EXPECT_EQ(scan_signs(vectors_[0], 4).size(), kVectorCount);
     simd::set_instruction_set(simd::InstructionSet::kPortable);
-    EXPECT_THAT(actual_matches.size(),
-                testing::AllOf(testing::Gt(10), testing::Lt(kVectorCount - 10)));
-    EXPECT_EQ(actual_matches, scan_signs(vectors_[0], 0.3F));
     EXPECT_TRUE(view_array_bytes(actual_products) == view_array_bytes(multiply_codes(vectors_[0])));
     EXPECT_TRUE(view_array_bytes(actual_estimates) ==
                 view_array_bytes(estimate_distances(vectors_[0])));

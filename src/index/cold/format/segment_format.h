@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/types.h"
+#include "index/cells/calibration.h"
 #include "index/cold/format/row_page.h"
 #include "index/cold/format/row_tags.h"
 #include "index/common/format_version.h"
@@ -56,25 +57,12 @@ struct SectionExtent {
   std::uint64_t checksum;
 };
 
-// How far a search scans. The build calibrates these. All but border_width are values for the
-// scan_width of simd::estimate_min_distances.
-struct ScanWidths {
-  float cell_width;
-  // For a search with few hits: how far beyond the nearest cell it scans, per unit of distance.
-  float border_width;
-  float filtered_width;  // For a buyer who sees at most kFilteredShare of the rows.
-  float far_width;       // For a query that is unlike the rows.
-  // As the squared distance of a query's nearest cell rises from the first value to the second, its
-  // width changes to far_width. Equal values disable that.
-  float near_distance;
-  float far_distance;
-  // The ResidualBasis::compute_relative_variance for which far_width is calibrated.
-  float far_variance;
-  // For a query of another partition. It skips the nearest cells, and has few hits whose edges lead
-  // to further ones.
-  float secondary_width;
+// How far a search scans. The build measures these.
+struct ScanCalibration {
+  cells::CalibratedRules rules;
+  // A query with a higher base distance of cells is about as far from the rows as a random vector.
+  float min_far_distance = HUGE_VALF;
 };
-inline constexpr float kFilteredShare = 0.1F;
 
 // The start of page 0 in every version.
 struct HeaderPrefix {
@@ -99,9 +87,11 @@ struct SegmentHeader : HeaderPrefix {
   std::uint32_t graph_row_count;  // Likewise.
   TagFormat tag_format;
   std::uint8_t list_chunk_bits;  // Of the MerchantLists, or 0 if memory does not suffice for them.
-  ScanWidths scan_widths;
+  cells::CellCounts cell_counts;
+  std::array<std::uint8_t, 16> unused;
   std::array<SectionExtent, kMaxSectionCount> sections;  // Unused ones are zero.
-  std::array<std::uint8_t, 2384> reserved;
+  ScanCalibration calibration;
+  std::array<std::uint8_t, 2384 - sizeof(ScanCalibration)> reserved;
 };
 static_assert(sizeof(SegmentHeader) == kPageBytes);
 
@@ -111,26 +101,26 @@ inline std::uint64_t compute_page_checksum(const void* page, std::uint64_t salt,
   return compute_checksum(bytes.substr(sizeof(std::uint64_t)), salt + page_index);
 }
 
-// A cluster of consecutive graph rows, whose nodes are coded as residuals from its centroid.
+// The scale of a node's radius: the distance from its decoded point to the farthest of its rows.
+// It spans 2^-11 to over 2.
+inline constexpr simd::NormScale kRadiusScale = {116U << 23, (12U << 23) / UINT8_MAX + 1};
+
+// A cluster of consecutive graph rows, whose nodes are coded as residuals from its mean.
 struct Cell {
   std::uint32_t first_row;
   std::uint32_t row_count;  // A multiple of kRowsPerBlock.
   std::uint32_t first_node;
   std::uint32_t node_count;
-  simd::NormScale norm_scale;         // Of the nodes' distances from the centroid.
+  std::uint32_t first_slot;           // In the cells::CellIndex, which holds the nodes' signs.
+  simd::NormScale norm_scale;         // Of the nodes' distances from the mean.
   simd::NormScale member_norm_scale;  // Of the members' distances from their nodes.
-  // The mean squared cosine between a member's residual and those of other nodes and members.
-  float member_cosine_variance;
+  float max_radius;                   // Of its nodes. See kRadiusScale.
+  // The highest distance between a member and its decoded point, per unit of the member's norm.
+  float max_member_error;
   // The index of the merchant that owns every row and copy, or kMixedMerchants.
   std::uint32_t sole_merchant_index;
 };
 inline constexpr std::uint32_t kMixedMerchants = UINT32_MAX;
-
-// A cluster of consecutive cells. It ends where the next group starts.
-struct CellGroup {
-  std::uint32_t first_cell;
-  std::uint32_t first_tile;
-};
 
 // At least kMinLargeProductRowCount rows with the same product, merchant and listing state.
 struct LargeProduct {

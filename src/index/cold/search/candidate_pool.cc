@@ -23,7 +23,7 @@ std::uint64_t get_page_key(const Candidate& candidate) {
 }
 
 float get_upper_bound(const Candidate& candidate, float deviation_count) {
-  return candidate.estimate + deviation_count * candidate.deviation;
+  return std::max(candidate.estimate + deviation_count * candidate.deviation, candidate.max_score);
 }
 
 // Returns the probability that a standard normal variable exceeds `value`.
@@ -34,16 +34,16 @@ float compute_tail_probability(float value) { return std::erfc(value * 0.7071F) 
 CandidatePool::CandidatePool(const index::SearchQuery& query, index::HitCollector& hits)
     : query_(query),
       hits_(hits),
-      provisional_limit_(query.limit + query.limit / 4 + 2 +
-                         std::min<std::size_t>(query.excluded_product_ids.size(), query.limit)),
+      limit_(seeks_only_first_hit(query.goal) ? 1 : query.limit),
+      provisional_limit_(limit_ + limit_ / 4 + 2 +
+                         std::min<std::size_t>(query.excluded_product_ids.size(), limit_)),
       provisional_hits_(provisional_limit_, true) {
   update_bounds();
 }
 
 float CandidatePool::predict_score_bound() const {
   const std::vector<index::Hit>& hits = provisional_hits_.get_hits();
-  return std::max(get_exact_bound(),
-                  hits.size() < query_.limit ? kLowestScore : hits[query_.limit - 1].score);
+  return std::max(get_exact_bound(), hits.size() < limit_ ? kLowestScore : hits[limit_ - 1].score);
 }
 
 bool CandidatePool::is_superseded(const Candidate& candidate) const {
@@ -61,7 +61,7 @@ bool CandidatePool::is_superseded(const Candidate& candidate) const {
 }
 
 void CandidatePool::add_provisional_hit(const Candidate& candidate) {
-  const float score = std::min(get_upper_bound(candidate, -kSelectionBias), 1.0F);
+  const float score = std::min(candidate.estimate - kSelectionBias * candidate.deviation, 1.0F);
   if (score <= std::max(provisional_hits_.get_score_bound(), query_.min_score) ||
       candidate.may_fail_filter || taken_pages_.contains(get_page_key(candidate)) ||
       scores_by_product_key_.contains(candidate.product_key)) {
@@ -127,14 +127,14 @@ void CandidatePool::update_bounds() {
 // ties need a wide margin, and well separated hits a narrow one.
 float CandidatePool::choose_deviation_count(float predicted_bound, float deviation) const {
   const std::vector<index::Hit>& hits = provisional_hits_.get_hits();
-  const std::size_t sample_count = std::min<std::size_t>(query_.limit, 16);
+  const std::size_t sample_count = std::min<std::size_t>(limit_, 16);
   float low = kMinDeviationCount;
   float high = kMaxDeviationCount;
   for (int step = 0; step < 5; ++step) {
     const float middle = (low + high) / 2;
     float miss_count = 0;
     for (std::size_t sample = 0; sample < sample_count; ++sample) {
-      const std::size_t rank = (2 * sample + 1) * query_.limit / (2 * sample_count);
+      const std::size_t rank = (2 * sample + 1) * limit_ / (2 * sample_count);
       const float lead =
           rank < hits.size() ? std::max(hits[rank].score - predicted_bound, 0.0F) : 0;
       if (lead < 3 * deviation) miss_count += compute_tail_probability(middle + lead / deviation);
@@ -160,7 +160,7 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
                                     ? kMaxDeviationCount
                                     : choose_deviation_count(bound, marginal->deviation);
   // That count is for the mean hit, and a best hit that barely leads the others needs the full one.
-  const float best_score = std::max(predict_best_score(), bound);
+  const float best_score = std::max(provisional_hits_.get_best_score(), bound);
   // The first round confirms the bound, which spares later rounds most doubtful candidates.
   if (round_count_ == 0 || needs_early_read_) {
     max_page_count = std::min<std::size_t>(max_page_count, query_.limit + query_.limit / 3);

@@ -20,6 +20,8 @@ inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
 struct Candidate {
   float estimate;
   float deviation;  // The standard deviation of `estimate`, times the search's effort.
+  float
+      max_score;  // A true bound if the search of the row's segment is a proof, else kLowestScore.
   // Rows with equal keys have the same product and merchant.
   std::uint64_t product_key;
   MerchantId merchant_id;  // Set only under a merchant cap.
@@ -30,6 +32,10 @@ struct Candidate {
   std::uint32_t next_copy_count;
   bool may_fail_filter;
 };
+
+inline bool seeks_only_first_hit(index::SearchGoal goal) {
+  return goal == index::SearchGoal::kBestMatch || goal == index::SearchGoal::kExactFirstHit;
+}
 
 // Borrows `query` and `hits`. Not thread-safe.
 class CandidatePool {
@@ -45,15 +51,11 @@ class CandidatePool {
   float get_admission_bound() const { return admission_bound_; }
   // Returns the score that the worst hit will probably have once the candidates are read.
   float predict_score_bound() const;
-  // The same for the best hit, without regard to min_score.
-  float predict_best_score() const { return provisional_hits_.get_best_score(); }
-  // True if min_score ends the result, so that no other hit would replace a missed one.
-  bool is_bounded_by_min_score() const {
-    return query_.min_score > kLowestScore && predict_score_bound() == query_.min_score;
-  }
-  // Returns how many hits the result will probably have.
-  std::size_t count_likely_hits() const {
-    return std::min<std::size_t>(provisional_hits_.get_hits().size(), query_.limit);
+  bool is_bounded_by_min_score() const { return admission_bound_ <= query_.min_score; }
+  // The score that a row must reach, by the rows that have been read.
+  float get_exact_bound() const {
+    return std::max({hits_.get_score_bound(), query_.min_score,
+                     seeks_only_first_hit(query_.goal) ? hits_.get_best_score() : kLowestScore});
   }
 
   index::HitCollector& get_collector() const { return hits_; }
@@ -74,7 +76,6 @@ class CandidatePool {
   bool restart_if_bound_was_missed();
 
  private:
-  float get_exact_bound() const { return std::max(hits_.get_score_bound(), query_.min_score); }
   // True if the candidate needs no read, whatever the bound is.
   bool is_superseded(const Candidate& candidate) const;
   void add_provisional_hit(const Candidate& candidate);
@@ -84,6 +85,7 @@ class CandidatePool {
 
   const index::SearchQuery& query_;
   index::HitCollector& hits_;
+  const std::uint32_t limit_;  // The number of hits that the search seeks.
   std::uint32_t provisional_limit_;
   index::HitCollector provisional_hits_;  // The hits, and the best candidates.
   float admission_bound_ = kLowestScore;

@@ -20,16 +20,15 @@ CandidateSource::CandidateSource(const SegmentFile& file, const index::SearchQue
 
 bool CandidateSource::is_outranked_in_product(const RowEstimate& estimate,
                                               const RowTag& tag) const {
-  if (resident_.find_large_product(tag.owner_index) == nullptr) return false;
+  if (estimate.max_score > kLowestScore || resident_.find_large_product(tag.owner_index) == nullptr)
+    return false;
   const auto entry = min_scores_by_owner_.find(tag.owner_index);
   return entry != min_scores_by_owner_.end() &&
-         estimate.score + CandidatePool::kImprovementDeviationCount * estimate.deviation <
-             entry->second;
+         estimate.get_upper_bound(CandidatePool::kImprovementDeviationCount) < entry->second;
 }
 
 bool CandidateSource::add_row(const RowEstimate& estimate) {
-  if (estimate.score + CandidatePool::kMaxDeviationCount * estimate.deviation <
-      pool_.get_admission_bound()) {
+  if (estimate.get_upper_bound(CandidatePool::kMaxDeviationCount) < pool_.get_admission_bound()) {
     return true;
   }
   const RowTag tag = resident_.get_tag(estimate.row_index);
@@ -100,6 +99,7 @@ void CandidateSource::add_candidate(const RowEstimate& estimate, const RowTag& t
   pool_.add_candidate(
       {.estimate = estimate.score,
        .deviation = estimate.deviation,
+       .max_score = estimate.max_score,
        .product_key = make_product_key(estimate.row_index, tag),
        .merchant_id = pool_.has_merchant_cap()
                           ? resident_.merchant_ids[resident_.get_merchant_index(tag.owner_index)]

@@ -13,6 +13,11 @@ struct RowEstimate {
   std::uint32_t row_index;
   float score;
   float deviation;
+  float max_score = kLowestScore;  // See Candidate.
+
+  float get_upper_bound(float deviation_count) const {
+    return std::max(score + deviation_count * deviation, max_score);
+  }
 };
 
 // Borrows its reference arguments for one pass of a search. Not thread-safe.

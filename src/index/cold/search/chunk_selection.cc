@@ -30,6 +30,11 @@ ChunkSelection::ChunkSelection(const SegmentFile& file, const SegmentFilter& fil
   work_ = first_rows.size() * kSelectedChunkCost;
 }
 
+bool ChunkSelection::fills_cell(std::uint32_t cell_index) const {
+  const std::uint32_t merchant = file_.resident.cells[cell_index].sole_merchant_index;
+  return merchant != kMixedMerchants && (merchant_words_[merchant / 64] >> merchant % 64 & 1) != 0;
+}
+
 std::span<const std::uint32_t> ChunkSelection::list_cell_rows(
     std::span<const std::uint32_t> cell_indexes) {
   const auto& cells = file_.resident.cells;

@@ -16,6 +16,8 @@ class ChunkSelection {
   ChunkSelection(const SegmentFile& file, const SegmentFilter& filter,
                  std::span<const std::uint32_t> merchant_indexes);
 
+  // True if a selected merchant owns every row of the cell. A scan of its signs is faster then.
+  bool fills_cell(std::uint32_t cell_index) const;
   // These two return visible rows, which are valid until the next call. Copies lie in no cell.
   std::span<const std::uint32_t> list_cell_rows(std::span<const std::uint32_t> cell_indexes);
   std::span<const std::uint32_t> list_copy_rows();

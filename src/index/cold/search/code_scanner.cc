@@ -1,150 +1,110 @@
 #include "index/cold/search/code_scanner.h"
 
-#include <cfloat>
 #include <cstring>
 #include <utility>
 
 #include "index/cold/format/arrays.h"
-#include "index/common/page_widening.h"
 
 namespace kestrel::cold {
 namespace {
 
-// The first stage misses 2% of the rows at the admission bound, and about 0.1% of the hits.
-constexpr float kSignDeviationCount = 2.1F;
-// See CandidatePool::is_bounded_by_min_score.
-constexpr float kMinScoreSignDeviationCount = 4;
-// A member is assumed to lie toward the query with a probability of at least exp(-kMemberWidth).
-constexpr float kMemberWidth = 3.5F;
-constexpr float kMinScoreMemberWidth = 8;
-// Those margins protect the best hit only by its lead over the bound, and it has none around a
-// hidden neighborhood. So they rise to kMinScoreMemberWidth and this count, as the best hit's
-// squared distance goes from the first to the second share of the bound's.
-constexpr float kTiedSignDeviationCount = 3;
-constexpr float kLeadingDistanceShare = 0.8F;
-constexpr float kTiedDistanceShare = 0.95F;
 constexpr std::size_t kMaxDeferredNodeCount = 512;
-constexpr std::size_t kMaxRangesPerScan = 24;
 constexpr std::size_t kSeenBlockTableSize = 2048;
 constexpr std::uint32_t kWholeBlock = (1U << kRowsPerBlock) - 1;
 
-constexpr index::WorkUnits kRangeCost = 200;
 constexpr index::WorkUnits kTagCost = 15;
 constexpr index::WorkUnits kMagnitudeCost = 20;
 constexpr index::WorkUnits kRandomAccessCost = 60;
 
-bool has_members(const Cell& cell) { return cell.node_count < cell.row_count; }
-
-float get_max_member_offset(const Cell& cell) {
-  return has_members(cell) ? cell.member_norm_scale.decode_norm(UINT8_MAX) : 0;
+std::uint32_t get_slot(const Cell& cell, std::uint32_t node_index) {
+  return cell.first_slot + node_index - cell.first_node;
 }
 
-// A row that the first stage rejects on every page becomes the best match of a later one.
-float compute_page_deviation_count(const index::SearchQuery& query) {
-  const std::size_t count = query.excluded_product_ids.size();
-  return count < index::kCalibratedLimit
-             ? 0
-             : index::kFirstPageDeviations * index::compute_page_widening(count);
+struct NodeCode {
+  NodeCode() = default;
+  NodeCode(const ResidentSections& resident, std::uint32_t cell_index, std::uint32_t node_index) {
+    const Codebook& codebook = resident.codebook[0];
+    const Cell& cell = resident.cells[cell_index];
+    origin = &resident.centroids[cell_index];
+    signs = resident.cell_index->get_signs(get_slot(cell, node_index));
+    magnitudes = &resident.node_codes[node_index * codebook.get_node_bytes()];
+    const std::uint8_t* const lengths = magnitudes + codebook.nodes.format.get_magnitude_bytes();
+    norm = cell.norm_scale.decode_norm(lengths[0]);
+    radius = codebook.radius_bytes > 0 ? kRadiusScale.decode_norm(lengths[1]) : cell.max_radius;
+  }
+
+  // Borrows this object.
+  simd::CodeLocation get_location() const { return {origin, &signs, magnitudes}; }
+
+  const simd::FixedPointVector* origin;
+  simd::SignCode signs;
+  const std::uint8_t* magnitudes;
+  float norm;
+  float radius;
+};
+
+// True if the node probably raises the bound.
+bool is_in_ball(const DistanceEstimate& estimate, const cells::Ball& ball) {
+  return estimate.distance <= ball.distance * ball.distance;
 }
 
 }  // namespace
 
-CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& query,
-                         MarginFactors margins, const SegmentFilter& filter,
+CodeScanner::CodeScanner(const SegmentFile& file, const Vector& rotated_query, float effort,
+                         const ScanSettings& settings, const SegmentFilter& filter,
                          CandidateSource& source, const CandidatePool& pool)
     : resident_(file.resident),
       codebook_(resident_.codebook[0]),
-      rotated_query_(convert_to_fixed_point(codebook_.basis.rotate_vector(query.vector))),
-      margins_(margins),
-      min_deviation_count_(compute_page_deviation_count(query)),
+      rotated_query_(convert_to_fixed_point(rotated_query)),
+      effort_(effort),
+      rule_(settings.rule.last_hit.value()),
+      is_proof_(settings.is_proof),
       filter_(filter),
       source_(source),
       pool_(pool),
       is_cell_scanned_(resident_.cells.size()),
       scanned_chunks_(resident_.nodes.chunks.size() / 64 + 1) {
-  ranges_.reserve(kMaxRangesPerScan);
-  near_nodes_.reserve(2 * kMaxPendingNodeCount);
+  near_nodes_.reserve(kMaxPendingNodeCount);
   located_nodes_.reserve(kExpansionBatchSize);
   near_rows_.reserve(2 * simd::kMaxCodeBatchSize);
   deferred_nodes_.reserve(kMaxDeferredNodeCount);
 }
 
-[[gnu::always_inline]] inline void CodeScanner::prefetch_range(std::size_t range_index) const {
-  if (range_index >= ranges_.size()) return;
-  const NodeRange& range = ranges_[range_index];
-  prefetch_bytes(&resident_.signs[range.first_node], range.node_count * sizeof(simd::SignCode));
-  prefetch_bytes(&resident_.norms[range.first_node], range.node_count);
+float CodeScanner::get_ball_score() const {
+  // The calibration assumes that a hit leads the bound, but a row may just reach min_score.
+  constexpr float kMinScoreDistanceRatio = 1.1F;
+  const float bound = pool_.get_admission_bound();
+  return !is_proof_ && pool_.is_bounded_by_min_score() ? 1 - kMinScoreDistanceRatio * (1 - bound)
+                                                       : bound;
 }
 
-[[gnu::always_inline]] inline void CodeScanner::prefetch_magnitudes(
-    std::uint32_t node_index) const {
-  const std::size_t byte_count = codebook_.nodes.format.get_magnitude_bytes();
-  prefetch_record<3 * sizeof(simd::SignCode)>(&resident_.magnitudes[node_index * byte_count]);
+float CodeScanner::find_node_factor(const ResidentSections& resident, const Vector& rotated_query,
+                                    const cells::Ball& ball, std::uint32_t row_index) {
+  const NodeCode code(resident, resident.find_cell(row_index),
+                      resident.nodes.count_nodes(resident.nodes.find_rows(row_index).first_row));
+  const simd::CodeLocation location = code.get_location();
+  DistanceEstimate estimate;
+  resident.codebook[0].nodes.estimate_distances(convert_to_fixed_point(rotated_query),
+                                                {&location, 1}, &code.norm, &estimate);
+  return cells::find_lowest_factor([&, trial = ball](float factor) mutable {
+    trial.factors[cells::kNodeStage] = factor;
+    return may_reach_ball(estimate.point_distance, code.radius, trial);
+  });
+}
+
+[[gnu::always_inline]] inline void CodeScanner::prefetch_code(std::uint32_t node_index) const {
+  prefetch_record<3 * sizeof(simd::SignCode)>(
+      &resident_.node_codes[node_index * codebook_.get_node_bytes()]);
+}
+
+[[gnu::always_inline]] inline void CodeScanner::prefetch_signs(const NodeLocation& location) const {
+  const std::uint32_t slot = get_slot(resident_.cells[location.cell_index], location.node_index);
+  prefetch_record<sizeof(cells::SignTile)>(&resident_.cell_index->tiles[slot / cells::kTileSize]);
 }
 
 [[gnu::always_inline]] inline void CodeScanner::prefetch_chunks(
     const NodeLocation& location) const {
   prefetch_record<2 * sizeof(NodeTable::Chunk)>(&resident_.nodes.get_chunk(location.nearby_row));
-}
-
-inline simd::CodeLocation CodeScanner::locate_code(const NodeLocation& location) const {
-  return {
-      &resident_.centroids[location.cell_index], &resident_.signs[location.node_index],
-      &resident_.magnitudes[location.node_index * codebook_.nodes.format.get_magnitude_bytes()]};
-}
-
-float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distance) const {
-  if (!has_members(cell)) return max_distance;
-  const float exponent = 2 * member_width_ * cell.member_cosine_variance;
-  const float squared_cotangent = exponent + exponent * exponent / 2;
-  const float max_offset = get_max_member_offset(cell);
-  const float squared_offset = max_offset * max_offset;
-  // Seen from a node, an independent query lies at no less than this angle from a member.
-  const float independent_excess = max_distance * squared_cotangent;
-  const float cross_term = 2 * max_offset * std::sqrt(independent_excess);
-  // The worst offset is the root of independent_excess. A cell may have only shorter ones.
-  const float excess =
-      independent_excess > squared_offset ? cross_term - squared_offset : independent_excess;
-  // A query that is a copy of a member lies beyond it. That member can be among the last hits only
-  // if the bound is about as near as the node, or is min_score.
-  const float nearness = squared_offset / std::max(max_distance, squared_offset);
-  const float copy_share = is_bounded_by_min_score_ ? 1 : std::min(4 * nearness, 1.0F);
-  const float copy_excess = copy_share * squared_offset + nearness * nearness * cross_term +
-                            2 * max_offset * kIdenticalDistance;
-  const float node_distance = max_distance + std::max(excess, copy_excess);
-  // Those margins assume an angle. A product's photos may differ exactly in the query's direction,
-  // so the best hit gets the triangle inequality, as far as the match effort allows.
-  return std::max(node_distance, extend_distance(std::min(predict_best_distance(), max_distance),
-                                                 margins_.best_hit_offset_share * max_offset));
-}
-
-void CodeScanner::update_margins() {
-  is_bounded_by_min_score_ = pool_.is_bounded_by_min_score();
-  const bool is_strict = is_bounded_by_min_score_ || min_deviation_count_ > 0;
-  const float best_share = predict_best_distance() / std::max(get_max_distance(), FLT_MIN);
-  const float tie_weight = std::clamp(
-      (best_share - kLeadingDistanceShare) / (kTiedDistanceShare - kLeadingDistanceShare), 0.0F,
-      1.0F);
-  member_width_ =
-      margins_.nodes * std::lerp(kMemberWidth, kMinScoreMemberWidth, is_strict ? 1 : tie_weight);
-  sign_deviation_count_ = is_bounded_by_min_score_
-                              ? kMinScoreSignDeviationCount
-                              : std::lerp(kSignDeviationCount, kTiedSignDeviationCount, tie_weight);
-}
-
-inline bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance) const {
-  estimate.deviation *= margins_.rows;
-  // Such a row is read whatever the bound is.
-  if (estimate.may_be_identical != 0) [[unlikely]] {
-    estimate.deviation = std::max(estimate.deviation, estimate.distance);
-  }
-  return estimate.distance - CandidatePool::kMaxDeviationCount * estimate.deviation <= max_distance;
-}
-
-inline bool CodeScanner::may_hold_hit(DistanceEstimate estimate, float max_distance,
-                                      float max_node_distance) const {
-  return (static_cast<int>(widen_estimate(estimate, max_distance)) |
-          static_cast<int>(estimate.point_distance <= max_node_distance)) != 0;
 }
 
 void CodeScanner::mark_scanned(const Cell& cell) {
@@ -156,82 +116,38 @@ void CodeScanner::mark_scanned(const Cell& cell) {
   }
 }
 
-void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_nearest_cells) {
-  for (const std::uint32_t cell_index : cell_indexes) {
-    prefetch_bytes(&resident_.cells[cell_index], sizeof(Cell));
-  }
-  score_pending_nodes(/*scores_all=*/true);
-  if (!has_queued_cells()) {
-    ranges_.clear();
-    next_range_index_ = 0;
-  }
-  for (const std::uint32_t cell_index : cell_indexes) {
+void CodeScanner::scan_nodes(const cells::NodeBatch& batch, std::size_t begin, std::size_t end) {
+  constexpr int kFractionBits = 24;
+  for (std::size_t index = begin; index < end; ++index)
+    prefetch_record<sizeof(Cell)>(&resident_.cells[batch.cells[index]]);
+  advance_pipeline();
+  const bool filters_first = is_filter_selective();
+  const std::size_t max_pending_count =
+      filters_first ? kMaxPendingNodeCount : 2 * simd::kMaxCodeBatchSize;
+  for (std::size_t index = begin; index < end;) {
+    const std::uint32_t cell_index = batch.cells[index];
     const Cell& cell = resident_.cells[cell_index];
     is_cell_scanned_[cell_index] = true;
     mark_scanned(cell);
-    if (cell.sole_merchant_index != kMixedMerchants &&
-        !filter_.is_visible(cell.sole_merchant_index) && has_scored_nearest_rows()) {
-      ++rejected_count_;
-      work_ += kTagCost;
-      continue;
-    }
     prefetch_record<sizeof(simd::FixedPointVector)>(&resident_.centroids[cell_index]);
-    for (std::uint32_t offset = 0; offset < cell.node_count; offset += kMaxRangeNodeCount) {
-      ranges_.push_back({cell.first_node + offset,
-                         std::min(kMaxRangeNodeCount, cell.node_count - offset), cell_index,
-                         are_nearest_cells});
+    const std::uint64_t rows_per_node =
+        (std::uint64_t{cell.row_count} << kFractionBits) / cell.node_count;
+    for (; index < end && batch.cells[index] == cell_index; ++index) {
+      if (pending_count_ >= max_pending_count) score_pending_nodes(simd::kMaxCodeBatchSize);
+      const std::uint32_t node = batch.nodes[index];
+      const std::uint32_t row =
+          cell.first_row + ((node - cell.first_node) * rows_per_node >> kFractionBits);
+      const NodeLocation& location =
+          pending_nodes_[pending_count_++] = {node, cell_index, row, kWholeBlock};
+      if (filters_first) {
+        prefetch_chunks(location);
+        filter_.prefetch_tag(row);
+      } else {
+        prefetch_code(node);
+        prefetch_signs(location);
+      }
     }
   }
-}
-
-void CodeScanner::scan_queued_cells() {
-  const std::size_t end_index = std::min(ranges_.size(), next_range_index_ + kMaxRangesPerScan);
-  prefetch_range(next_range_index_);
-  prefetch_range(next_range_index_ + 1);
-  advance_pipeline();
-  update_margins();
-  // The exponent keeps the first stage selective at a high effort.
-  const float deviation_count =
-      std::max(min_deviation_count_, sign_deviation_count_ * std::pow(margins_.nodes, 0.7F));
-  while (next_range_index_ < end_index) {
-    prefetch_range(next_range_index_ + 2);
-    if (pending_count_ >= kMaxPendingNodeCount) score_pending_nodes(/*scores_all=*/false);
-    scan_range(ranges_[next_range_index_++], deviation_count);
-  }
-}
-
-void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
-  const Cell& cell = resident_.cells[range.cell_index];
-  SignBounds bounds{.max_distance = get_max_distance(), .deviation_count = deviation_count};
-  const float max_node_distance = compute_max_node_distance(cell, bounds.max_distance);
-  bounds.node_excess = max_node_distance - bounds.max_distance;
-  if (range.is_nearest_cell) bounds.own_row_offset = get_max_member_offset(cell);
-  const simd::SignTest test = codebook_.nodes.make_sign_test(
-      rotated_query_, resident_.centroids[range.cell_index], cell.norm_scale, bounds);
-  std::array<std::uint32_t, kMaxRangeNodeCount + simd::kCodePaddingCount> matches;
-  const std::size_t match_count =
-      simd::scan_signs(test, &resident_.signs[range.first_node], &resident_.norms[range.first_node],
-                       range.node_count, matches.data());
-  const bool filters_first = is_filter_selective();
-  constexpr int kFractionBits = 24;
-  const std::uint64_t rows_per_node =
-      (std::uint64_t{cell.row_count} << kFractionBits) / cell.node_count;
-  NodeLocation* location =
-      &pending_nodes_[std::exchange(pending_count_, pending_count_ + match_count)];
-  for (const std::uint32_t match : std::span(matches).first(match_count)) {
-    const std::uint32_t node = range.first_node + match;
-    const std::uint32_t row =
-        cell.first_row + ((node - cell.first_node) * rows_per_node >> kFractionBits);
-    *location++ = {node, range.cell_index, row, kWholeBlock, max_node_distance};
-    if (filters_first) {
-      prefetch_chunks(location[-1]);
-      filter_.prefetch_tag(row);
-    } else {
-      prefetch_magnitudes(node);
-    }
-  }
-  code_count_ += range.node_count;
-  work_ += kRangeCost + range.node_count * index::kScannedCodeCost;
 }
 
 void CodeScanner::remove_failing_nodes() {
@@ -252,7 +168,8 @@ void CodeScanner::remove_failing_nodes() {
   locations = locations.first(kept_count);
   for (const NodeLocation& location : locations) {
     filter_.prefetch_row(location.nearby_row);
-    prefetch_magnitudes(location.node_index);
+    prefetch_code(location.node_index);
+    prefetch_signs(location);
   }
   const auto may_pass = [&](const NodeLocation& location) {
     const auto [first_row, row_count] = resident_.nodes.find_rows(location.nearby_row);
@@ -268,13 +185,13 @@ void CodeScanner::remove_failing_nodes() {
   accepted_count_ += kept_count;
 }
 
-void CodeScanner::score_pending_nodes(bool scores_all) {
+void CodeScanner::score_pending_nodes(std::size_t kept_count) {
   if (is_filter_selective()) {
     remove_failing_nodes();
-    scores_all = true;
+    kept_count = 0;
   }
   std::span<const NodeLocation> remaining(pending_nodes_.data(), pending_count_);
-  while (remaining.size() >= (scores_all ? 1 : simd::kMaxCodeBatchSize)) {
+  while (remaining.size() > kept_count) {
     const auto batch = remaining.first(std::min(remaining.size(), simd::kMaxCodeBatchSize));
     score_nodes(batch);
     remaining = remaining.subspan(batch.size());
@@ -287,28 +204,31 @@ void CodeScanner::score_pending_nodes(bool scores_all) {
 
 void CodeScanner::score_nodes(std::span<const NodeLocation> locations) {
   work_ += locations.size() * kMagnitudeCost;
-  std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> codes;
+  scored_node_count_ += locations.size();
+  std::array<NodeCode, simd::kMaxCodeBatchSize> codes;
+  std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> code_locations;
   std::array<float, simd::kMaxCodeBatchSize> norms{};
   for (std::size_t index = 0; index < locations.size(); ++index) {
-    codes[index] = locate_code(locations[index]);
-    norms[index] = decode_norm(locations[index]);
+    codes[index] = NodeCode(resident_, locations[index].cell_index, locations[index].node_index);
+    code_locations[index] = codes[index].get_location();
+    norms[index] = codes[index].norm;
   }
   std::array<DistanceEstimate, simd::kMaxCodeBatchSize> estimates;
-  codebook_.nodes.estimate_distances(rotated_query_, {codes.data(), locations.size()}, norms.data(),
-                                     estimates.data());
-  const float max_distance = get_max_distance();
+  codebook_.nodes.estimate_distances(rotated_query_, {code_locations.data(), locations.size()},
+                                     norms.data(), estimates.data());
+  const cells::Ball ball = make_ball();
   // A branch here would be unpredictable.
   std::array<std::uint32_t, simd::kMaxCodeBatchSize> kept_indexes;
   std::size_t kept_count = 0;
   for (std::size_t index = 0; index < locations.size(); ++index) {
     kept_indexes[kept_count] = index;
     kept_count +=
-        may_hold_hit(estimates[index], max_distance, locations[index].max_distance) ? 1 : 0;
+        may_reach_ball(estimates[index].point_distance, codes[index].radius, ball) ? 1 : 0;
   }
   for (const std::uint32_t index : std::span(kept_indexes).first(kept_count)) {
-    const bool is_near = estimates[index].distance <= max_distance;
     prefetch_chunks(locations[index]);
-    (is_near ? near_nodes_ : deferred_nodes_).push_back({locations[index], estimates[index]});
+    (is_in_ball(estimates[index], ball) ? near_nodes_ : deferred_nodes_)
+        .push_back({locations[index], estimates[index], codes[index].radius});
   }
 }
 
@@ -324,28 +244,21 @@ void CodeScanner::expand_surplus_nodes() {
     }
     while (near_nodes_.size() > remaining_count) advance_pipeline();
     while (!located_nodes_.empty() || !near_rows_.empty()) advance_rows();
-    const float max_distance = get_max_distance();
-    const auto first_doubtful = std::partition(
-        near_nodes_.begin(), near_nodes_.end(),
-        [&](const ScoredNode& node) { return node.estimate.distance <= max_distance; });
+    const cells::Ball ball = make_ball();
+    const auto first_doubtful =
+        std::partition(near_nodes_.begin(), near_nodes_.end(),
+                       [&](const ScoredNode& node) { return is_in_ball(node.estimate, ball); });
     deferred_nodes_.insert(deferred_nodes_.end(), first_doubtful, near_nodes_.end());
     near_nodes_.erase(first_doubtful, near_nodes_.end());
   }
 }
 
 void CodeScanner::expand_deferred_nodes() {
-  update_margins();
-  const float max_distance = get_max_distance();
-  std::uint32_t cell_index = UINT32_MAX;
-  float max_node_distance = 0;
+  const cells::Ball ball = make_ball();
   std::size_t kept_count = 0;
-  for (ScoredNode node : deferred_nodes_) {
-    if (node.location.cell_index != cell_index) {
-      cell_index = node.location.cell_index;
-      max_node_distance = compute_max_node_distance(resident_.cells[cell_index], max_distance);
-    }
+  for (const ScoredNode node : deferred_nodes_) {
     deferred_nodes_[kept_count] = node;
-    kept_count += may_hold_hit(node.estimate, max_distance, max_node_distance) ? 1 : 0;
+    kept_count += may_reach_ball(node.estimate.point_distance, node.radius, ball) ? 1 : 0;
   }
   near_nodes_.insert(near_nodes_.begin(), deferred_nodes_.begin(),
                      deferred_nodes_.begin() + kept_count);
@@ -354,7 +267,7 @@ void CodeScanner::expand_deferred_nodes() {
 }
 
 void CodeScanner::drain_pipeline() {
-  score_pending_nodes(/*scores_all=*/true);
+  score_pending_nodes(/*kept_count=*/0);
   while (!near_nodes_.empty() || !located_nodes_.empty() || !near_rows_.empty()) advance_pipeline();
 }
 
@@ -372,15 +285,15 @@ void CodeScanner::advance_pipeline() {
     const NodeLocation& location = node.location;
     const NodeRows rows = resident_.nodes.select_rows(location.node_index, location.nearby_row);
     if (rows.row_count == 1) {
-      queue_row(rows.first_row, node.estimate, get_max_distance());
+      queue_row(rows.first_row, node.estimate, node.radius);
       continue;
     }
     const std::size_t byte_count = codebook_.get_member_bytes();
     const std::uint8_t* const codes =
         &resident_.member_codes[resident_.nodes.count_members(rows.first_row) * byte_count];
     prefetch_bytes(codes, rows.row_count * byte_count + sizeof(simd::SignCode));
-    prefetch_magnitudes(location.node_index);
-    __builtin_prefetch(&resident_.signs[location.node_index]);
+    prefetch_code(location.node_index);
+    prefetch_signs(location);
     located_nodes_.push_back({location, rows, codes});
   }
   near_nodes_.resize(first_index);
@@ -400,18 +313,20 @@ void CodeScanner::score_located_nodes() {
   std::array<simd::FixedPointVector, kExpansionBatchSize> origins;
   std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> codes;
   std::array<float, simd::kMaxCodeBatchSize> norms{};
+  std::array<float, simd::kMaxCodeBatchSize> radii;
   std::array<std::uint32_t, simd::kMaxCodeBatchSize> row_indexes;
   const std::size_t byte_count = codebook_.get_member_bytes();
   std::size_t count = 0;
   for (std::size_t index = 0; index < located_nodes_.size(); ++index) {
     const auto& [location, rows, member_codes] = located_nodes_[index];
-    simd::decode_point(codebook_.nodes.format, locate_code(location), decode_norm(location),
-                       origins[index]);
-    const simd::NormScale norm_scale = resident_.cells[location.cell_index].member_norm_scale;
+    const NodeCode node(resident_, location.cell_index, location.node_index);
+    simd::decode_point(codebook_.nodes.format, node.get_location(), node.norm, origins[index]);
+    const Cell& cell = resident_.cells[location.cell_index];
     for (std::uint32_t member = 0; member < rows.row_count; ++member) {
       const std::uint8_t* const code = member_codes + member * byte_count;
       codes[count] = {&origins[index], code, code + sizeof(simd::SignCode)};
-      norms[count] = norm_scale.decode_norm(code[byte_count - 1]);
+      norms[count] = cell.member_norm_scale.decode_norm(code[byte_count - 1]);
+      radii[count] = cell.max_member_error * norms[count];
       row_indexes[count] = rows.first_row + member;
       count += location.slot_mask >> row_indexes[count] % kRowsPerBlock & 1;
     }
@@ -419,21 +334,28 @@ void CodeScanner::score_located_nodes() {
   std::array<DistanceEstimate, simd::kMaxCodeBatchSize> estimates;
   codebook_.members.estimate_distances(rotated_query_, {codes.data(), count}, norms.data(),
                                        estimates.data());
-  const float max_distance = get_max_distance();
-  for (std::size_t index = 0; index < count; ++index) {
-    max_scored_offset_ = std::max(max_scored_offset_, norms[index]);
-    queue_row(row_indexes[index], estimates[index], max_distance);
-  }
+  for (std::size_t index = 0; index < count; ++index)
+    queue_row(row_indexes[index], estimates[index], radii[index]);
   code_count_ += count;
   work_ += located_nodes_.size() * kRandomAccessCost + count * kMagnitudeCost;
   located_nodes_.clear();
 }
 
 inline void CodeScanner::queue_row(std::uint32_t row_index, DistanceEstimate estimate,
-                                   float max_distance) {
-  if (!widen_estimate(estimate, max_distance)) return;
+                                   float radius) {
+  float deviation = effort_ * estimate.deviation;
+  // Such a row is read whatever the bound is.
+  if (estimate.may_be_identical != 0) [[unlikely]]
+    deviation = std::max(deviation, estimate.distance);
+  RowEstimate row{row_index, 1 - estimate.distance / 2, deviation / 2};
+  if (is_proof_) {
+    const float point_distance = std::sqrt(std::max(estimate.point_distance, 0.0F));
+    const float min_distance = std::max(point_distance - radius - kRoundingDistance, 0.0F);
+    row.max_score = 1 - min_distance * min_distance / 2;
+  }
+  if (row.get_upper_bound(CandidatePool::kMaxDeviationCount) < pool_.get_admission_bound()) return;
   filter_.prefetch_row(row_index);
-  near_rows_.push_back({row_index, 1 - estimate.distance / 2, estimate.deviation / 2});
+  near_rows_.push_back(row);
 }
 
 void CodeScanner::queue_blocks(std::span<const Edge> edges) {
@@ -452,7 +374,6 @@ void CodeScanner::queue_blocks(std::span<const Edge> edges) {
 
 void CodeScanner::scan_queued_blocks() {
   constexpr std::size_t kPrefetchDistance = 12;
-  update_margins();
   const std::size_t count = queued_blocks_.size();
   const auto get_chunk = [&](std::size_t index) {
     return &resident_.nodes.get_chunk(queued_blocks_[index].first_row);
@@ -476,10 +397,7 @@ void CodeScanner::queue_block(BlockRows block) {
   const auto [first_row, slot_mask] = block;
   const std::uint32_t cell_index = resident_.find_cell(first_row);
   if (is_cell_scanned_[cell_index]) return;
-  if (pending_count_ + kRowsPerBlock > 2 * kMaxPendingNodeCount)
-    score_pending_nodes(/*scores_all=*/false);
-  const float max_distance =
-      compute_max_node_distance(resident_.cells[cell_index], get_max_distance());
+  if (pending_count_ >= 2 * simd::kMaxCodeBatchSize) score_pending_nodes(simd::kMaxCodeBatchSize);
   prefetch_record<sizeof(simd::FixedPointVector)>(&resident_.centroids[cell_index]);
   if (is_filter_selective()) filter_.prefetch_tag(first_row);
   const std::uint32_t first_node = resident_.nodes.count_nodes(first_row);
@@ -494,15 +412,14 @@ void CodeScanner::queue_block(BlockRows block) {
   for (std::uint32_t slot = 0; slot < kRowsPerBlock; ++slot) {
     node += start_mask >> slot & 1;
     is_unqueued |= start_mask >> slot & 1;
-    *end = {node, cell_index, first_row, slot_mask, max_distance};
+    *end = {node, cell_index, first_row, slot_mask};
     end += is_unqueued & slot_mask >> slot;
     is_unqueued &= ~(slot_mask >> slot);
   }
-  __builtin_prefetch(&resident_.signs[begin->node_index]);
-  __builtin_prefetch(&resident_.signs[end[-1].node_index]);
-  __builtin_prefetch(&resident_.norms[begin->node_index]);
-  prefetch_magnitudes(begin->node_index);
-  prefetch_magnitudes(end[-1].node_index);
+  prefetch_signs(*begin);
+  prefetch_signs(end[-1]);
+  prefetch_code(begin->node_index);
+  prefetch_code(end[-1].node_index);
   pending_count_ += end - begin;
   code_count_ += end - begin;
   work_ += kRandomAccessCost;
@@ -510,6 +427,8 @@ void CodeScanner::queue_block(BlockRows block) {
 
 void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes) {
   accepted_count_ = rejected_count_ = 0;
+  // A list may interrupt the scan in the middle of a cell.
+  is_cell_scanned_.assign(is_cell_scanned_.size(), false);
   std::size_t count = queued_blocks_.size();
   queued_blocks_.resize(count + row_indexes.size());
   // Merges consecutive rows of one block, as the photos of a product are, without a branch.

@@ -5,41 +5,26 @@
 #include <numeric>
 
 #include "index/cold/search/calibration.h"
-#include "index/cold/search/segment_v1.h"
+#include "index/cold/search/segment_conversion.h"
 #include "index/common/row_filter.h"
 
 namespace kestrel::cold {
 
 Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
-  std::size_t delisted_count = 0;
-  for (const std::uint32_t mask : file.resident.delisted_masks)
-    delisted_count += std::popcount(mask);
-  if (file.header.version == 1 ||
-      delisted_count > index::kMaxCalibratedDelistedShare * file.header.image_count) {
+  if (file.header.version < kSegmentVersion)
     RETURN_IF_ERROR(calibrate_file(file, kConversionThreadCount));
-  }
   file.pages.bypass_page_cache();
-  ASSIGN_OR_RETURN(file.match_effort,
-                   calibrate_listed_rows(file, kConversionThreadCount, calibrate_match_effort));
   return std::make_unique<ColdSegment>(std::move(file));
 }
 
-template <typename T>
-Result<T> ColdSegment::calibrate_listed_rows(SegmentFile& file, std::size_t thread_count,
-                                             Result<T> (*calibrate_segment)(const ColdSegment&,
-                                                                            std::size_t)) {
+Status ColdSegment::calibrate_file(SegmentFile& file, std::size_t thread_count) {
   auto delisted_masks = std::exchange(file.resident.delisted_masks, {});
   ColdSegment listed_segment(std::move(file));
-  Result<T> result = calibrate_segment(listed_segment, thread_count);
+  const Result<ScanCalibration> calibration = calibrate_scan(listed_segment, thread_count);
   file = std::move(listed_segment.file_);
   file.resident.delisted_masks = std::move(delisted_masks);
-  return result;
-}
-
-Status ColdSegment::calibrate_file(SegmentFile& file, std::size_t thread_count) {
-  ASSIGN_OR_RETURN(file.header.scan_widths,
-                   calibrate_listed_rows(file, thread_count, calibrate_scan_widths));
+  ASSIGN_OR_RETURN(file.header.calibration, calibration);
   return {};
 }
 

@@ -15,10 +15,10 @@ namespace kestrel::cold {
 class ColdSegment final : public index::SegmentIndex {
  public:
   // Loads and verifies the resident sections. Pages are verified whenever they are read.
-  // Returns kDataLoss for a corrupt or truncated file. A file of version 1 is read completely.
+  // Returns kDataLoss for a corrupt or truncated file. A file of an older version is read
+  // completely.
   static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
-  // Sets file.header.scan_widths. Delisted rows count, so that the widths suffice after a
-  // relisting.
+  // Sets file.header.calibration. Delisted rows count, so that it holds after a relisting.
   static Status calibrate_file(SegmentFile& file, std::size_t thread_count);
   explicit ColdSegment(SegmentFile file);
 
@@ -43,11 +43,6 @@ class ColdSegment final : public index::SegmentIndex {
   SegmentMasks& get_masks() { return masks_; }
 
  private:
-  // Calls `calibrate_segment` as if no row of `file` were delisted.
-  template <typename T>
-  static Result<T> calibrate_listed_rows(SegmentFile& file, std::size_t thread_count,
-                                         Result<T> (*calibrate_segment)(const ColdSegment&,
-                                                                        std::size_t));
   void remove_masked_entries(std::vector<LookupEntry>& entries, LogPosition read_position,
                              index::WorkBudget* budget) const;
   Result<std::vector<ImageRow>> list_images(LookupKind kind, std::uint64_t key,

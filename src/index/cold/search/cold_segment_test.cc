@@ -188,8 +188,15 @@ TEST_F(ColdSegmentTest, StaysWithinItsRowCostsWithEveryAttributeAtItsWorst) {
   EXPECT_LE(usage.disk_bytes, rows.size() * index::kColdDiskBytesPerRow);
 }
 
-// Both files hold make_rows(40), with the vector of image 3 repeated in image 39. In version 2, the
-// category is the product ID.
+TEST_F(ColdSegmentTest, DISABLED_WriteGoldenFile) {
+  std::vector<ImageRow> rows = make_rows(40);
+  for (ImageRow& row : rows) row.category_id = row.product_id;
+  rows[39].vector = rows[3].vector;
+  ASSERT_OK(build_segment(rows, KESTREL_TEST_DATA "/cold_segment_v3.bin", 1));
+}
+
+// The files hold make_rows(40), with the vector of image 3 repeated in image 39. From version 2 on,
+// the category is the product ID.
 class GoldenFileTest : public ColdSegmentFixture, public testing::WithParamInterface<int> {
  protected:
   ColdSegment& segment_ = *segments_.emplace_back(
@@ -217,7 +224,7 @@ TEST_P(GoldenFileTest, HoldsEveryImage) {
   EXPECT_EQ(search_index(query).size(), GetParam() == 1 ? 0 : 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, GoldenFileTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Versions, GoldenFileTest, testing::Values(1, 2, 3));
 
 // Release 0.1.0 wrote these flags after it masked image 21 and 3, and delisted product 2.
 TEST_F(ColdSegmentTest, RestoresTheMaskCheckpointOfVersion1) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
 #include "support/mixed_dataset.h"
@@ -70,8 +68,7 @@ TEST_F(HiddenNeighborhoodTest, FindsAMatchAmongRareAlignedProducts) {
   EXPECT_LT(count_missed_matches(data.rows, data.queries, 0), kQueryCount / 100);
 }
 
-// Only the best hit gets the triangle inequality.
-TEST_F(HiddenNeighborhoodTest, KnownIssueAlignedProductsLowerTheRecallOfLaterHits) {
+TEST_F(HiddenNeighborhoodTest, AlignedProductsKeepTheRecallOfLaterHits) {
   const dataset::Dataset data = make_mixed_dataset(10);
   add_segment(data.rows);
   double recall = 0;
@@ -81,14 +78,13 @@ TEST_F(HiddenNeighborhoodTest, KnownIssueAlignedProductsLowerTheRecallOfLaterHit
     for (const index::Hit& hit : search_index(query))
       recall += hit.score >= min_score ? 1.0 / (query.limit * kQueryCount) : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recall, 0.96), "recall");
+  EXPECT_GE(recall, 0.96);
 }
 
-// Such photos are too far apart to share a node, and lie beyond the estimates of their cells.
-TEST_F(HiddenNeighborhoodTest, KnownIssueOutliersTowardAFarQueryAreInUnscannedCells) {
+// Such photos are too far apart to share a node.
+TEST_F(HiddenNeighborhoodTest, FindsOutliersTowardAFarQuery) {
   const dataset::Dataset data = make_mixed_dataset(10, /*spread=*/1, /*query_offset=*/6);
-  const std::size_t miss_count = count_missed_matches(data.rows, data.queries, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
+  EXPECT_LT(count_missed_matches(data.rows, data.queries, 0), kQueryCount / 100);
 }
 
 // The scores of a pair of photos differ by 0.00003 in float32, or in every second pair by just over

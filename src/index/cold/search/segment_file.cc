@@ -1,6 +1,6 @@
 #include "index/cold/search/segment_file.h"
 
-#include "index/cold/search/segment_v1.h"
+#include "index/cold/search/segment_conversion.h"
 
 namespace kestrel::cold {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 Status read_header(const File& file, SegmentHeader& header) {
   const std::string path = file.get_path().string();
   RETURN_IF_ERROR(file.read_at(0, &header, sizeof(header)));
-  if (header.magic == kSegmentMagic && header.version != kSegmentVersion && header.version != 1) {
+  if (header.magic == kSegmentMagic && (header.version == 0 || header.version > kSegmentVersion)) {
     return make_error(StatusCode::kUnimplemented,
                       "unsupported cold segment version: path={} max_version={} version={}", path,
                       kSegmentVersion, header.version);
@@ -37,9 +37,18 @@ Status read_sections(SegmentFile& segment) {
     array = arena.take_array<T>(extent->byte_count / sizeof(T));
     status = segment.read_section_bytes(*extent++, array.data(), view_array_bytes(array).size());
   });
-  segment.resident.tag_format = segment.header.tag_format;
-  segment.resident.graph_row_count = segment.header.graph_row_count;
-  return status;
+  ResidentSections& resident = segment.resident;
+  resident.cell_index =
+      std::make_unique<cells::CellIndex>(segment.header.cell_counts, kCellOptions);
+  resident.cell_index->visit_arrays([&]<typename T>(simd::GrowingArray<T>& array) {
+    if (!status.ok()) return;
+    array.resize(std::min(array.capacity(), extent->byte_count / sizeof(T)));
+    status = segment.read_section_bytes(*extent++, array.data(), array.size() * sizeof(T));
+  });
+  RETURN_IF_ERROR(status);
+  resident.tag_format = segment.header.tag_format;
+  resident.graph_row_count = segment.header.graph_row_count;
+  return resident.cell_index->finish_load(resident.get_node_count());
 }
 
 }  // namespace
@@ -49,8 +58,8 @@ Result<SegmentFile> SegmentFile::open(const Path& path) {
   ASSIGN_OR_RETURN(segment.pages.file, File::open(path, O_RDONLY));
   RETURN_IF_ERROR(read_header(segment.pages.file, segment.header));
   segment.pages.salt = segment.header.salt;
-  RETURN_IF_ERROR(segment.header.version == 1 ? convert_version_1(segment)
-                                              : read_sections(segment));
+  RETURN_IF_ERROR(segment.header.version == kSegmentVersion ? read_sections(segment)
+                                                            : convert_segment(segment));
   segment.resident.derive_tables(segment.header);
   return segment;
 }

@@ -19,7 +19,8 @@ struct StoredRow {
 // Immutable and thread-safe.
 struct SegmentFile {
   // Returns kDataLoss for a corrupt or truncated file, and kUnimplemented for an unknown
-  // format version. A file of version 1 gets the resident sections of the current version.
+  // format version. An older file gets the resident sections of the current version, and no
+  // calibration.
   static Result<SegmentFile> open(const Path& path);
 
   // Padding rows included.
@@ -44,8 +45,6 @@ struct SegmentFile {
   PageFile pages;
   SegmentHeader header;
   ResidentSections resident;
-  // See index/common/planted_matches.h. The file does not store it: ColdSegment::open derives it.
-  float match_effort = 1;
 };
 
 }  // namespace kestrel::cold

@@ -11,14 +11,16 @@ constexpr index::WorkUnits kListedRowCost = 40;
 }  // namespace
 
 index::WorkUnits ListPlan::estimate_cost() const {
-  return row_count * kListedRowCost + page_count * index::kPageReadCost;
+  return row_count * kListedRowCost + page_count * index::kPageReadCost + attribute_work;
 }
 
-SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query)
+SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query,
+                             const columns::AttributeStore* attributes)
     : file_(segment.get_file()),
       resident_(file_.resident),
       masks_(segment.get_masks()),
       query_(query),
+      row_filter_(query, attributes),
       owner_count_(resident_.get_owner_count()),
       min_time_bucket_(resident_.find_time_bucket(query.min_uploaded_at_ms)),
       max_time_bucket_(resident_.find_time_bucket(query.max_uploaded_at_ms)),
@@ -37,14 +39,6 @@ SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuer
   }
 }
 
-float SegmentFilter::estimate_visible_share() const {
-  std::size_t count = 1;
-  for (const MerchantOrdinal ordinal : resident_.sampled_ordinals) {
-    count += query_.visibility->contains(ordinal) ? 1 : 0;
-  }
-  return static_cast<float>(count) / static_cast<float>(resident_.sampled_ordinals.size() + 1);
-}
-
 void SegmentFilter::add_merchant(std::uint32_t merchant_index, ListPlan& plan) const {
   if (!is_visible(merchant_index)) return;
   plan.row_count += resident_.merchant_row_counts[merchant_index];
@@ -57,7 +51,7 @@ void SegmentFilter::add_merchant(std::uint32_t merchant_index, ListPlan& plan) c
 }
 
 ListPlan SegmentFilter::count_pages(ListPlan plan) const {
-  plan.page_count = file_.get_lookup_table(plan.kind).select_pages(plan.ranges).size();
+  plan.page_count = file_.get_lookup_table(plan.kind.value()).select_pages(plan.ranges).size();
   return plan;
 }
 
@@ -91,6 +85,12 @@ std::optional<ListPlan> SegmentFilter::plan_query_list() const {
       plan.row_count += resident_.category_row_counts[index];
     }
     plans.push_back(count_pages(std::move(plan)));
+  }
+  if (row_filter_.has_attribute_conditions()) {
+    const std::uint32_t row_count = file_.get_row_count();
+    const float share = row_filter_.estimate_attribute_share(0, row_count);
+    plans.push_back({.row_count = static_cast<std::size_t>(share * static_cast<float>(row_count)),
+                     .attribute_work = row_filter_.estimate_listing_work(0, row_count, share)});
   }
   if (plans.empty()) return std::nullopt;
   return std::move(*std::ranges::min_element(plans, {}, &ListPlan::estimate_cost));
@@ -137,7 +137,13 @@ void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merch
 }
 
 Result<std::vector<std::uint32_t>> SegmentFilter::list_rows(const ListPlan& plan) const {
-  ASSIGN_OR_RETURN(const auto entries, file_.get_lookup_table(plan.kind).find_entries(plan.ranges));
+  if (!plan.kind) {
+    std::vector<std::uint32_t> rows = row_filter_.list_attribute_rows(0, file_.get_row_count());
+    std::erase_if(rows, [&](auto row) { return resident_.is_padding(resident_.get_tag(row)); });
+    return rows;
+  }
+  ASSIGN_OR_RETURN(const auto entries,
+                   file_.get_lookup_table(*plan.kind).find_entries(plan.ranges));
   std::vector<std::uint32_t> rows(entries.size());
   std::ranges::transform(entries, rows.begin(), &LookupEntry::row_index);
   list_resident_merchants(plan.merchant_indexes, rows);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/cold/search/cold_segment.h"
+#include "index/common/row_filter.h"
 
 namespace kestrel::cold {
 
@@ -13,30 +14,33 @@ namespace kestrel::cold {
 struct ListPlan {
   index::WorkUnits estimate_cost() const;
 
-  LookupKind kind;
-  std::vector<KeyRange> ranges;                 // For the lookup table.
+  std::optional<LookupKind> kind;  // Empty for the rows that pass the conditions on attributes.
+  std::vector<KeyRange> ranges;    // For the lookup table.
   std::vector<std::uint32_t> merchant_indexes;  // For the resident merchant lists.
   std::size_t row_count = 0;
   std::size_t page_count = 0;
+  index::WorkUnits attribute_work = 0;
 };
 
 // Borrows `segment` and `query`. Not thread-safe.
 class SegmentFilter {
  public:
-  SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query);
+  SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query,
+                const columns::AttributeStore* attributes = nullptr);
 
+  const index::RowFilter& get_row_filter() const { return row_filter_; }
   bool is_visible(std::uint32_t owner_index) const {
     return owner_index < owner_count_ &&
            query_.visibility->contains(resident_.ordinals_by_owner[owner_index]);
   }
-  // Returns the share of the segment's rows whose merchants are visible, from a small sample.
-  float estimate_visible_share() const;
-  // Exact for merchants, categories and masks. For the other filters, the stored row decides.
+  // Exact for merchants, categories, masks and attributes. For the other filters, the stored row
+  // decides.
   bool may_pass(std::uint32_t row_index, const RowTag& tag) const {
     return is_visible(tag.owner_index) && tag.time_bucket >= min_time_bucket_ &&
            tag.time_bucket <= max_time_bucket_ &&
            (category_mask_.empty() || category_mask_[tag.category_index]) &&
-           masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position);
+           masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position) &&
+           row_filter_.passes_attributes(row_index);
   }
   // True if a row that may pass lies where the query's range of times or of positions ends.
   // `is_time_exact` is true if the row is known to lie in the time range.
@@ -51,14 +55,17 @@ class SegmentFilter {
   [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
     prefetch_tag(row_index);
     masks_.prefetch_row(row_index);
+    row_filter_.prefetch_attribute_run(row_index);
   }
   // Reads the row's tag.
   [[gnu::always_inline]] void prefetch_owner(std::uint32_t row_index) const {
     __builtin_prefetch(resident_.ordinals_by_owner.data() +
                        resident_.get_tag(row_index).owner_index);
+    row_filter_.prefetch_attributes(row_index);
   }
 
-  // Returns the cheapest plan for the query's merchants, categories or time range, if it has any.
+  // Returns the cheapest plan for the query's merchants, categories, attributes or time range, if
+  // it has any.
   std::optional<ListPlan> plan_query_list() const;
   // Evaluates every merchant of the segment. Returns no plan if most rows are visible.
   std::optional<ListPlan> plan_visibility_list() const;
@@ -77,6 +84,7 @@ class SegmentFilter {
   const ResidentSections& resident_;
   const SegmentMasks& masks_;
   const index::SearchQuery& query_;
+  const index::RowFilter row_filter_;
   const std::uint32_t owner_count_;
   const std::uint32_t min_time_bucket_;
   const std::uint32_t max_time_bucket_;

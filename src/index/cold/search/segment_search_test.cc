@@ -1,9 +1,7 @@
-
 #include <numeric>
 #include <set>
 #include <thread>
 
-#include "index/cold/search/scan_width.h"
 #include "index/cold/search/segment_filter.h"
 #include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
@@ -184,7 +182,7 @@ TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
     row.product_id = row.image_id;
     row.vector = encode_half_vector(make_uniform_vector(row.image_id));
   }
-  EXPECT_GT(add_segment(rows).get_file().header.scan_widths.cell_width, 5.5);
+  add_segment(rows);
   EXPECT_GE(measure_recall(
                 [&](SearchQuery& query, auto seed) { query.vector = make_uniform_vector(~seed); }),
             kMinRecall);
@@ -207,7 +205,7 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
   };
   EXPECT_GE(measure_recall(make_absent_item), kMinRecall);
   EXPECT_LT(mean_distance_count_, kLargeRowCount / 2);
-  // With a match from another segment, only the calibrated widths decide the scan.
+  // With a match from another segment, only the rule for the hits decides the scan.
   std::size_t distance_count = 0;
   const index::Hit match{.product_id = kLargeRowCount, .score = 1};
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
@@ -217,7 +215,7 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
     search_unchecked(query, {&match, 1});
     distance_count += statistics_.distance_count;
   }
-  EXPECT_LT(distance_count / 100, kLargeRowCount / 6);
+  EXPECT_LT(distance_count / 100, kLargeRowCount / 4);
 }
 
 TEST_F(SegmentSearchTest, FindsTheGarmentOnAnotherBackground) {
@@ -412,18 +410,6 @@ TEST_F(SegmentSearchTest, CapOverManyClusteredMerchantsScoresEveryRow) {
   EXPECT_GE(scan_work, kMaxWorkPerRow * rows.size());
 }
 
-TEST_F(SegmentSearchTest, FarQueryScansWiderUnderABoundOfOtherSegments) {
-  const ResidentSections& resident = add_segment(make_rows(1000)).get_file().resident;
-  const Vector vector = {1};
-  const simd::CentroidQuery query(simd::quantize_vector(encode_half_vector(vector)));
-  const CellFrontier frontier(resident.tree, query);
-  ScanWidths widths{.cell_width = 4, .far_width = 4, .far_distance = 0.1F, .far_variance = 1};
-  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, false), 4);
-  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, true), 5);
-  widths.near_distance = 4;
-  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, true), 4);
-}
-
 TEST_F(SegmentSearchTest, OnlyFarQueriesDeclareTheirWork) {
   add_segment(make_rows(4 * kLargeRowCount));
   std::array<int, 2> declaration_counts{};
@@ -552,7 +538,7 @@ TEST_F(SegmentSearchTest, IsolatedRowsAreFoundByTheirOwnVectors) {
 
 TEST_F(SegmentSearchTest, OnlySimilarPhotosShareANode) {
   std::vector<ImageRow> rows = make_rows(kLargeRowCount);
-  const auto count_nodes = [&] { return add_segment(rows).get_file().resident.signs.size(); };
+  const auto count_nodes = [&] { return add_segment(rows).get_file().resident.get_node_count(); };
   EXPECT_LT(count_nodes(), kLargeRowCount / 3);
   for (ImageRow& row : rows) {
     row.vector = encode_half_vector(perturb_vector(synthetic::embed_image(0), 0.2, row.image_id));
@@ -600,10 +586,8 @@ TEST_F(SegmentSearchTest, CellsOfOneHiddenMerchantAreNotScanned) {
   EXPECT_LT(statistics_.distance_count, kLargeRowCount / 2);
 }
 
-TEST_F(SegmentSearchTest, RandomVectorsKeepRecallWithTheirOwnWidth) {
-  const ScanWidths widths =
-      add_segment(make_rows(4 * kLargeRowCount)).get_file().header.scan_widths;
-  EXPECT_GT(widths.far_distance, widths.near_distance);
+TEST_F(SegmentSearchTest, RandomVectorsKeepRecall) {
+  add_segment(make_rows(4 * kLargeRowCount));
   EXPECT_GE(measure_recall(
                 [](SearchQuery& query, auto seed) { query.vector = perturb_vector({}, 1, seed); }),
             kMinRecall);

@@ -1,0 +1,192 @@
+#include "index/cold/search/segment_scan.h"
+
+#include "index/common/search_goal.h"
+
+namespace kestrel::cold {
+namespace {
+
+using index::WorkUnits;
+
+// A dominant merchant interrupts the scan only between steps, and all its rows are scored until
+// then.
+constexpr std::size_t kNodesPerStep = 256;
+constexpr std::size_t kSelectedCellsPerStep = 128;
+constexpr std::size_t kListedRowsPerStep = 1024;
+constexpr std::size_t kMinShortListRowCount = 4096;
+constexpr std::size_t kCellsPerShortListRow = 5;
+constexpr WorkUnits kSegmentCost = 3000;
+// Evaluating one merchant's visibility.
+constexpr WorkUnits kMerchantCost = 2;
+// The work of a far query for its hits and its best match, per unit of its cell scan for the hits.
+constexpr WorkUnits kFarWorkFactor = 4;
+
+}  // namespace
+
+const cells::HitRule& get_first_hit_rule(const index::SearchTarget& target) {
+  const cells::CalibratedRules& rules = get_segment(target).get_file().header.calibration.rules;
+  // Only the query's own partition is certain to have been searched for the hits.
+  return target.routing_gap > 0 ? rules.first_hit : rules.joint_first_hit;
+}
+
+SegmentScan::SegmentScan(const PassContext& context, index::SearchTarget& search_target,
+                         std::uint32_t target_index, const ScanSettings& settings)
+    : NodeScorer(settings.rule),
+      target(search_target),
+      file(get_segment(target).get_file()),
+      is_proof(settings.is_proof),
+      filter(get_segment(target), context.query, target.attributes),
+      rotated_query(file.resident.codebook[0].basis.rotate_vector(context.query.vector)),
+      source(file, context.query, target_index, filter, context.pool),
+      scanner(file, rotated_query, context.query.effort, settings, filter, source, context.pool),
+      context_(context),
+      cell_query_{.vector = convert_to_cell_basis(rotated_query), .budget = context.query.budget},
+      list_plan_(filter.plan_query_list()) {}
+
+WorkUnits SegmentScan::get_work() const {
+  return kSegmentCost + scanner.get_work() + (chunks_ ? chunks_->get_work() : 0);
+}
+
+std::uint64_t SegmentScan::get_code_count() const {
+  return cell_statistics_.code_count + scanner.get_code_count();
+}
+
+std::size_t SegmentScan::get_short_list_row_count() const {
+  return std::max(kMinShortListRowCount, file.resident.cells.size() / kCellsPerShortListRow);
+}
+
+bool SegmentScan::finish_step(WorkUnits extra_work) {
+  const bool may_continue = context_.run_checkpoint(extra_work) && target.status.ok();
+  const float score = scanner.get_ball_score();
+  set_scores(score, score);
+  return may_continue;
+}
+
+void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances) {
+  if (file.resident.cells.size() == 0 || !finish_step()) return;
+  if (should_list_rows()) return list_rows();
+  if (list_plan_ && list_plan_->kind == kByMerchant && list_plan_->ranges.empty()) {
+    context_.pool.get_collector().assume_hidden_neighbors();
+    chunks_.emplace(file, filter, list_plan_->merchant_indexes);
+    list_plan_.reset();
+    has_planned_by_visibility_ = true;
+    scan_rows(chunks_->list_copy_rows());
+  }
+  cell_query_.max_base_distances = max_base_distances;
+  cell_search_.emplace(*file.resident.cell_index, cell_query_, static_cast<NodeScorer&>(*this),
+                       cell_statistics_);
+  target.base_distances = cell_statistics_.base_distances;
+  // The target's status and the budget hold every error.
+  cell_search_->scan_near_cells().IgnoreError();
+  scan_selected_cells();
+  scanner.drain_pipeline();
+}
+
+void SegmentScan::scan_far_cells() {
+  if (!cell_search_ || is_listed_ || !finish_step()) return;
+  declare_far_work();
+  if (!finish_step()) return;
+  cell_search_->scan_far_groups().IgnoreError();
+  scan_selected_cells();
+}
+
+// Filters only move the bound, so they never make a query far. A list ends the scan early.
+void SegmentScan::declare_far_work() {
+  if (target.routing_gap <= 0 && !is_proof && !list_plan_ && !chunks_ &&
+      !seeks_only_first_hit(context_.query.goal) &&
+      cell_statistics_.base_distances[cells::kCellStage] >
+          file.header.calibration.min_far_distance) {
+    declare_work(context_.query, kFarWorkFactor * cell_search_.value().estimate_work());
+  }
+}
+
+Status SegmentScan::score_nodes(const cells::NodeBatch& batch) {
+  for (std::size_t begin = 0; begin < batch.nodes.size(); begin += kNodesPerStep) {
+    scanner.scan_nodes(batch, begin, std::min(begin + kNodesPerStep, batch.nodes.size()));
+    // Without a bound, the next cells would pass whole.
+    if (context_.pool.get_admission_bound() == kLowestScore) scanner.drain_pipeline();
+    if (should_list_rows()) list_rows();
+    if (!finish_step() || is_listed_) return absl::CancelledError();
+  }
+  return {};
+}
+
+bool SegmentScan::accept_cell(std::uint32_t cell_index) {
+  if (!chunks_ && !scanner.is_filter_selective()) return true;
+  if (chunks_ && !chunks_->fills_cell(cell_index)) {
+    selected_cells_.push_back(cell_index);
+    if (selected_cells_.size() >= selection_step_) scan_selected_cells();
+    return false;
+  }
+  const std::uint32_t merchant = file.resident.cells[cell_index].sole_merchant_index;
+  if (merchant == kMixedMerchants || filter.is_visible(merchant)) return true;
+  scanner.count_rejection();
+  return false;
+}
+
+void SegmentScan::scan_selected_cells() {
+  if (chunks_ && finish_step()) scan_rows(chunks_->list_cell_rows(selected_cells_));
+  selected_cells_.clear();
+  selection_step_ = std::min(2 * selection_step_, kSelectedCellsPerStep);
+}
+
+// A scan ends early if the passing rows are near the query, as those of its own category are. So a
+// long list is used only if the scan rejects nearly all rows, or has cost half as much already.
+bool SegmentScan::should_list_rows() {
+  const WorkUnits work =
+      scanner.get_work() + cell_statistics_.byte_count / cells::kBytesPerWorkUnit;
+  if (!has_planned_by_visibility_ && scanner.is_filter_selective() &&
+      work > 4 * kMerchantCost * file.resident.merchant_ids.size()) {
+    has_planned_by_visibility_ = true;
+    std::optional<ListPlan> plan = filter.plan_visibility_list();
+    if (plan && (!list_plan_ || plan->estimate_cost() < list_plan_->estimate_cost()))
+      list_plan_ = std::move(plan);
+  }
+  if (!list_plan_) return false;
+  const std::size_t row_count = list_plan_->row_count;
+  return row_count <= get_short_list_row_count() || 2 * work >= list_plan_->estimate_cost() ||
+         (scanner.is_filter_highly_selective() &&
+          row_count <= get_max_listed_row_count(file.get_row_count()));
+}
+
+void SegmentScan::list_rows() {
+  const ListPlan& plan = list_plan_.value();
+  is_listed_ = true;
+  context_.pool.get_collector().assume_hidden_neighbors();
+  scanner.flush_nodes();
+  if (!finish_step(plan.page_count * index::kPageReadCost)) return;
+  context_.statistics.page_read_count += plan.page_count;
+  context_.statistics.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
+  const auto rows = filter.list_rows(plan);
+  target.status.Update(rows.status());
+  if (!rows.ok()) return;
+  if (plan.kind == kByTime) source.set_time_exact();
+  scan_rows(*rows);
+}
+
+void SegmentScan::scan_rows(std::span<const std::uint32_t> rows) {
+  while (!rows.empty()) {
+    const auto step = rows.first(std::min(kListedRowsPerStep, rows.size()));
+    scanner.scan_rows(step);
+    if (!finish_step(step.size() * index::kScannedDistanceCost)) return;
+    rows = rows.subspan(step.size());
+  }
+}
+
+float SegmentScan::find_sufficient_best_score() const {
+  if (is_proof) return kLowestScore;
+  const cells::Ball scanned =
+      cells::make_ball(context_.pool.get_exact_bound(), file.header.calibration.rules.last_hit);
+  return index::find_sufficient_best_score([&](float best_score) {
+    const cells::Ball ball = cells::make_ball(best_score, get_first_hit_rule(target));
+    bool is_covered = ball.distance <= scanned.distance;
+    for (const cells::Stage stage : {cells::kGroupStage, cells::kCellStage})
+      is_covered &=
+          is_listed_ || cells::get_max_gap(ball, stage) <= cells::get_max_gap(scanned, stage);
+    for (const cells::Stage stage : {cells::kCodeStage, cells::kNodeStage})
+      is_covered &=
+          ball.factors[stage] * ball.distance <= scanned.factors[stage] * scanned.distance;
+    return is_covered;
+  });
+}
+
+}  // namespace kestrel::cold
