@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--handoff-interval", type=float, help="seconds between handoffs")
     parser.add_argument("--handoff-step", type=int, default=10**6, help="most positions in one")
     parser.add_argument("--only-writer", action="store_true", help="the cluster starts empty")
+    parser.add_argument("--attributes", action="store_true", help="declare and use five attributes")
     parser.add_argument("--output", type=Path, help="save the history as JSON Lines")
     for name, default in vars(Bounds()).items():
         option = f"--max-{name.replace('_', '-')}"
@@ -51,7 +52,13 @@ def record_history(arguments: argparse.Namespace) -> list[Exchange]:
     stop_event = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda *_: stop_event.set())
-    workload = Workload(gateways, arguments.seed, arguments.write_rate, arguments.read_rate)
+    workload = Workload(
+        gateways,
+        arguments.seed,
+        arguments.write_rate,
+        arguments.read_rate,
+        uses_attributes=arguments.attributes,
+    )
     with workload, ExitStack() as stack:
         if interval_s := arguments.handoff_interval:
             stack.enter_context(request_handoffs(gateways, interval_s, arguments.handoff_step))

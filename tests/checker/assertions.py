@@ -37,9 +37,15 @@ def assert_promises(
     is_only_writer: bool = True,
     seed: int = 0,
     sends_late_deletions: bool = True,
+    uses_attributes: bool = False,
 ) -> Iterator[CheckedRun]:
     """Record a history before, during and after the block, and fail on any violation."""
-    with Workload(cluster.gateways, seed, sends_late_deletions=sends_late_deletions) as workload:
+    with Workload(
+        cluster.gateways,
+        seed,
+        sends_late_deletions=sends_late_deletions,
+        uses_attributes=uses_attributes,
+    ) as workload:
         run = CheckedRun(workload)
         run.wait_for_writes()
         yield run

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from urllib.parse import parse_qs, urlsplit
 
+from tests.checker.attribute_model import Values
 from tests.checker.history import Exchange
 from tests.checker.model import MerchantState, Rules, get_owner_id, parse_rules
 from tests.checker.report import Report, Violation
@@ -39,6 +40,12 @@ def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> Non
             message = f"got {rules}, expected {states[-1].rules}"
             report.add_violation(Violation.LOST_WRITE, exchange, message)
         return
+    if suffix == ["attributes"]:
+        _check_attributes(exchange, [state.attributes for state in states], report)
+        return
+    if collection == "images" and exchange.status == 200:
+        images = (state.images.get(int(item_id)) for state in states)
+        _check_attributes(exchange, [image.attributes for image in images if image], report)
     expected = [_get_listing(state, collection, int(item_id)) for state in states]
     actual = {
         int(row["image_id"]): (
@@ -72,6 +79,13 @@ def check_query_image_not_found(exchange: Exchange, log: WriteLog, report: Repor
             for state in states
         ):
             report.add_violation(Violation.LOST_WRITE, exchange, f"404 for image {image_id}")
+
+
+def _check_attributes(exchange: Exchange, allowed_values: list[Values], report: Report) -> None:
+    values = exchange.parse_response().get("attributes", {})
+    if allowed_values and values not in allowed_values:
+        message = f"got attributes {values}, expected {allowed_values[-1]}"
+        report.add_violation(Violation.LOST_WRITE, exchange, message)
 
 
 def _matches_state(actual: Listing, expected: Listing, state: MerchantState) -> bool:

@@ -10,6 +10,8 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
 
+from tests.checker import attribute_model
+from tests.checker.attribute_model import Values, VersionedValues
 from tests.harness.transport import Json
 
 # A merchant's ID is a multiple of this. The IDs of its products and images follow it.
@@ -32,6 +34,7 @@ class Image:
     position: int
     category_id: int
     version: int = NO_VERSION  # Of the replacement that saved it.
+    attributes: Values = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,8 @@ class MerchantState:
     rules: Rules = field(default_factory=Rules)
     # The highest version of the late deletions in progress, which delete images one by one.
     deleting_version: int | None = None
+    attributes: Values = field(default_factory=dict)
+    changed_attributes: Mapping[int, VersionedValues] = field(default_factory=dict)  # By product.
 
     def may_lack(self, image: Image) -> bool:
         return self.deleting_version is not None and image.version <= self.deleting_version
@@ -100,12 +105,25 @@ class MerchantState:
         images = dict(self.images)
         match path.split("/")[2:]:
             case ["images"]:
+                values = item.get("attributes", {})
+                history = self.changed_attributes.get(item["product_id"], {})
+                newer_values = attribute_model.select_newer_values(history, version)
                 images[item["image_id"]] = Image(
                     item["product_id"],
                     item["vector"],
                     position,
                     item.get("category_id", 0),
                     version,
+                    attribute_model.apply_change(
+                        values, {} if version == NO_VERSION else newer_values
+                    ),
+                )
+            case ["products", "attributes"]:
+                return self._change_product_attributes(item)
+            case ["merchants", "attributes"]:
+                change = attribute_model.parse_change(item)
+                return replace(
+                    self, attributes=attribute_model.apply_change(self.attributes, change)
                 )
             case ["images", "delete"]:
                 images.pop(item, None)
@@ -125,6 +143,22 @@ class MerchantState:
             case _:
                 raise ValueError(f"path {path} is not a write endpoint")
         return replace(self, images=images)
+
+    def _change_product_attributes(self, item: Json) -> "MerchantState":
+        product_id, change = item["product_id"], attribute_model.parse_change(item)
+        changed_images = {
+            image_id: replace(
+                image, attributes=attribute_model.apply_change(image.attributes, change)
+            )
+            for image_id, image in self.images.items()
+            if image.product_id == product_id
+        }
+        history = attribute_model.record_change(self.changed_attributes.get(product_id, {}), item)
+        return replace(
+            self,
+            images={**self.images, **changed_images},
+            changed_attributes={**self.changed_attributes, product_id: history},
+        )
 
 
 @dataclass
@@ -150,6 +184,8 @@ class Write:
         item = self.items[0]
         if isinstance(item, int):
             return get_owner_id(item)
+        if self.path == attribute_model.PRODUCT_ATTRIBUTES_PATH:
+            return get_owner_id(item["product_id"])
         return int(item.get("merchant_id") or self.path.split("/")[3])
 
     def list_states(self, state: MerchantState) -> list[tuple[int, MerchantState]]:

@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tests.checker.attribute_operations import draw_change, draw_filter, draw_values
 from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH
 from tests.checker.upload_times import format_time
 from tests.harness.images import make_image, make_vector
@@ -43,8 +44,9 @@ class Merchant:
 class RequestGenerator:
     """Not thread-safe: each client has its own."""
 
-    def __init__(self, seed: str) -> None:
+    def __init__(self, seed: str, uses_attributes: bool = False) -> None:
         self.random = random.Random(seed)
+        self._uses_attributes = uses_attributes
 
     def make_registration(self, merchant: Merchant) -> Request:
         return Request("PUT", f"/v1/merchants/{merchant.id}/visibility", {"mode": "public"})
@@ -60,6 +62,7 @@ class RequestGenerator:
             for image_id in image_ids or self._sample_ids(merchant, IMAGES_PER_MERCHANT, 6)
         ]
         images = [image | {"category_id": self.random.choice(CATEGORY_IDS)} for image in images]
+        images = [image | self._draw_attributes() for image in images]
         merchant.vectors += [image["vector"] for image in images]
         return Request("POST", "/v1/images", {"images": images})
 
@@ -72,9 +75,11 @@ class RequestGenerator:
             for image in upload["images"]
         ]
         body = {"merchant_id": merchant.id, "images": images if self.random.random() < 0.9 else []}
-        return Request("PUT", self._choose_product_path(merchant), body)
+        return Request("PUT", self._choose_product_path(merchant), body | self._draw_attributes())
 
     def make_write(self, merchant: Merchant) -> Request:
+        if self._uses_attributes and self.random.random() < 0.4:
+            return self._make_attribute_changes(merchant)
         request = self._make_unversioned_write(merchant)
         if self.random.random() < 0.5 or request.body is None:
             return request
@@ -103,6 +108,20 @@ class RequestGenerator:
                 {"image_ids": image_ids, "versions": [version] * len(image_ids)},
             )
         return [replacement, Request("POST", path, body)]
+
+    def _draw_attributes(self) -> Json:
+        if self._uses_attributes and self.random.random() < 0.8:
+            return {"attributes": draw_values(self.random, "product")}
+        return {}
+
+    def _make_attribute_changes(self, merchant: Merchant) -> Request:
+        target, ids = "product", self._sample_ids(merchant, PRODUCTS_PER_MERCHANT, 4)
+        if self.random.random() < 0.25:
+            target, ids = "merchant", [merchant.id]
+        changes = [draw_change(self.random, target, item_id) for item_id in ids]
+        if self.random.random() < 0.5:
+            changes = [change | {"version": self._draw_version(merchant)} for change in changes]
+        return Request("POST", f"/v1/{target}s/attributes", {"changes": changes})
 
     def _draw_version(self, merchant: Merchant) -> int:
         """Versions grow slowly, so that many are stale."""
@@ -149,10 +168,13 @@ class RequestGenerator:
     def make_audit_reads(self, merchant: Merchant, position: int) -> list[Request]:
         """Return requests that together read the merchant's whole state at `position`."""
         search = self._make_exhaustive_search(merchant) | {"min_log_position": position}
+        paths = ["visibility", "images", *["attributes"] * self._uses_attributes]
         return [
             Request("POST", "/v1/search", search | {"group_by": "none", "allow_partial": False}),
-            Request("GET", f"/v1/merchants/{merchant.id}/visibility?min_log_position={position}"),
-            Request("GET", f"/v1/merchants/{merchant.id}/images?min_log_position={position}"),
+            *(
+                Request("GET", f"/v1/merchants/{merchant.id}/{path}?min_log_position={position}")
+                for path in paths
+            ),
         ]
 
     def make_buyer(self) -> Json:
@@ -208,4 +230,8 @@ class RequestGenerator:
             search["max_per_merchant"] = self.random.randint(1, 10)
         if self.random.random() < 0.1:
             search["min_log_position"] = merchant.last_position
+        if self._uses_attributes and self.random.random() < 0.5:
+            search["filter"] = draw_filter(self.random)
+        if self._uses_attributes and self.random.random() < 0.1:
+            search["exclude_merchant_ids"] = [merchant.id + self.random.randrange(2)]
         return search

@@ -6,6 +6,7 @@ must also equal the model at the position that it states, in every range that it
 
 from collections import Counter
 
+from tests.checker.attribute_model import satisfies_filter
 from tests.checker.coverage import Coverage
 from tests.checker.history import Exchange
 from tests.checker.model import Image, MerchantState, MerchantTimeline, get_owner_id
@@ -118,6 +119,12 @@ class SearchCheck:
             self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {expected_ids}")
         if hit.get("category_id", 0) != image.category_id or not self._is_category_requested(image):
             self._add_violation(Violation.WRONG_ANSWER, f"{description}: {image.category_id=}")
+        if hit.get("attributes", {}) != image.attributes or not self._passes_filter(
+            image, stated_state
+        ):
+            values = f"{image.attributes=} {stated_state.attributes=}"
+            self._add_violation(Violation.WRONG_ANSWER, f"{description}: {values}")
+        self.report.counts["filtered_hits"] += "filter" in self.request
         expected_time = self.upload_times.find_time(image.position) or hit["uploaded_at"]
         if hit["uploaded_at"] != expected_time or not self._is_time_requested(expected_time):
             message = f"{description}: {expected_time=}, requested {self._get_time_bounds()}"
@@ -126,6 +133,11 @@ class SearchCheck:
             score = compute_cosine(self.request["vector"], image.vector)
             if abs(score - hit["score"]) > SCORE_TOLERANCE:
                 self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {score=}")
+
+    def _passes_filter(self, image: Image, state: MerchantState) -> bool:
+        return get_owner_id(image.product_id) not in self.request.get(
+            "exclude_merchant_ids", ()
+        ) and satisfies_filter(self.request.get("filter", {}), image.attributes, state.attributes)
 
     def _is_category_requested(self, image: Image) -> bool:
         return image.category_id in self.request.get("category_ids", [image.category_id])
@@ -153,6 +165,7 @@ class SearchCheck:
             and not state.may_lack(image)
             and self.coverage.get_status(image.position) == "covered"
             and self._is_category_requested(image)
+            and self._passes_filter(image, state)
             and self._is_time_requested(self.upload_times.find_time(image.position))
         }
 

@@ -1,14 +1,18 @@
 """Checks that exactly the items whose version is not above the stored one were called stale."""
 
+from tests.checker.attribute_model import ATTRIBUTE_PATHS, PRODUCT_ATTRIBUTES_PATH
 from tests.checker.history import COMMAND, Exchange
 from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH, NO_VERSION, Write
 from tests.checker.report import Report, Violation
-from tests.checker.write_log import WriteLog, parse_write
+from tests.checker.write_log import WriteLog, get_changed_id, parse_write
 
 
 def list_versioned_items(exchange: Exchange) -> list[tuple[str, int, int]]:
     """Return the kind of stored version, the ID and the version of each item."""
     body = exchange.parse_request()
+    if exchange.path in ATTRIBUTE_PATHS:  # The workload gives every change a version, or none.
+        changes = [change for change in body["changes"] if "version" in change]
+        return [(exchange.path, get_changed_id(change), change["version"]) for change in changes]
     *_, item_id, action = exchange.path.split("/")
     kind = {"delete": "images", "delist": "listing", "relist": "listing"}.get(action, action)
     if "version" in body:
@@ -76,7 +80,9 @@ def check_versions(history: list[Exchange], log: WriteLog, report: Report) -> No
             is_spared = kind == DELETE_IMAGES_PATH and version < find_saved_version(
                 timeline.writes, item_id, position
             )
-            if is_spared or version <= stored_versions.get((kind, item_id), NO_VERSION):
+            kinds = (kind, "images") if kind == PRODUCT_ATTRIBUTES_PATH else (kind,)
+            stored_version = max(stored_versions.get((each, item_id), NO_VERSION) for each in kinds)
+            if is_spared or version <= stored_version:
                 expected_ids.append(str(item_id))
             else:
                 stored_versions[kind, item_id] = version

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
+from tests.checker.attribute_operations import DECLARATIONS
 from tests.checker.history import NO_RESPONSE, Exchange, Recorder
 from tests.checker.model import IDS_PER_MERCHANT
 from tests.checker.operations import Merchant, Request, RequestGenerator
@@ -44,7 +45,9 @@ class Workload:
         writes_per_second: float = 40,
         reads_per_second: float = 100,
         sends_late_deletions: bool = True,
+        uses_attributes: bool = False,
     ) -> None:
+        self._uses_attributes = uses_attributes
         self._gateways = list(gateways)
         self._sends_late_deletions = sends_late_deletions
         self._seed = seed
@@ -66,7 +69,13 @@ class Workload:
         return self.recorder.history
 
     def __enter__(self) -> Self:
-        generators = (RequestGenerator(f"{self._seed}/{index}") for index in itertools.count())
+        for target, types in DECLARATIONS.items() if self._uses_attributes else ():
+            for name, type_name in types.items():
+                self._gateways[0].declare_attribute(name, type_name, target)
+        generators = (
+            RequestGenerator(f"{self._seed}/{index}", self._uses_attributes)
+            for index in itertools.count()
+        )
         for _ in range(WRITER_COUNT):
             self._start_task(self._run_writer, next(generators))
         self._start_task(self._run_probe_uploader, next(generators))
@@ -96,7 +105,7 @@ class Workload:
         deadline = time.monotonic() + AUDIT_TIMEOUT_S
 
         def audit_merchant(merchant: Merchant) -> None:
-            generator = RequestGenerator(f"{self._seed}/{merchant.id}")
+            generator = RequestGenerator(f"{self._seed}/{merchant.id}", self._uses_attributes)
             requests = generator.make_audit_reads(merchant, position or merchant.last_position)
             while requests and time.monotonic() < deadline:
                 gateway = random.choice(gateways)

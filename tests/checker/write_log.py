@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 
+from tests.checker.attribute_model import ATTRIBUTE_PATHS
 from tests.checker.bulk_import import find_import
 from tests.checker.history import NO_RESPONSE, Exchange
 from tests.checker.model import (
@@ -15,6 +16,7 @@ from tests.checker.model import (
     Write,
 )
 from tests.checker.report import Report, Violation
+from tests.harness.transport import Json
 
 FRESHNESS_BOUND_S = 4
 REMOVAL_BOUND_S = 5
@@ -31,6 +33,7 @@ def parse_write(exchange: Exchange) -> Write:
     if not body["images"]:
         return Write(DELETE_PRODUCTS_PATH, [product_id], exchange.sent_at)
     owner = {"product_id": product_id, "merchant_id": body["merchant_id"]}
+    owner["attributes"] = body.get("attributes", {})
     images = [image | owner for image in body["images"]]
     versions = [body["version"]] if "version" in body else []
     return Write(
@@ -38,7 +41,15 @@ def parse_write(exchange: Exchange) -> Write:
     )
 
 
+def get_changed_id(change: Json) -> int:
+    """Return the product or merchant of a change of attributes."""
+    return int(change.get("product_id") or change["merchant_id"])
+
+
 def remove_stale_items(write: Write, stale_ids: list[str]) -> None:
+    if write.path in ATTRIBUTE_PATHS:  # The workload names an ID once in a write.
+        write.items = [item for item in write.items if str(get_changed_id(item)) not in stale_ids]
+        return
     if stale_ids and not isinstance(write.items[0], int):
         write.items = []
         return

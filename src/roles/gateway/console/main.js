@@ -1,6 +1,7 @@
 // Sign-in and the refresh loop.
 
 import { callApi, fetchMetrics, getKey, setKey } from "./api.js";
+import { loadDeclarations, submitChange, submitDeclaration } from "./attributes.js";
 import { renderCluster, renderLogOutage } from "./cluster.js";
 import { submitProduct } from "./product.js";
 import { submitSearch } from "./search.js";
@@ -17,6 +18,7 @@ function changeKey(key) {
   setContent("health");
   setContent("summary");
   setContent("problems");
+  if (key) loadDeclarations();
 }
 
 async function refreshPage() {
@@ -47,5 +49,7 @@ document.querySelector("#sign-in").addEventListener("submit", (event) => {
 document.querySelector("#sign-out").addEventListener("click", () => changeKey(""));
 document.querySelector("#search").addEventListener("submit", submitSearch);
 document.querySelector("#product").addEventListener("submit", submitProduct);
+document.querySelector("#declaration").addEventListener("submit", submitDeclaration);
+document.querySelector("#attribute-change").addEventListener("submit", submitChange);
 changeKey(getKey() ?? "");
 refreshPeriodically();

@@ -1,6 +1,7 @@
 // The search form. IDs stay strings, because JavaScript numbers have only 53 bits.
 
 import { callApi } from "./api.js";
+import { formatValues, parseJsonField } from "./attributes.js";
 import {
   createBadge, createElement, createMeter, createNote, createTable,
   formatCount, formatInteger, formatTime, setContent,
@@ -27,6 +28,8 @@ function buildRequest(form) {
     match_score: parseOptionalNumber(fields.match_score),
     category_ids: splitTokens(fields.category_ids)?.map(Number),
     max_per_merchant: parseOptionalNumber(fields.max_per_merchant),
+    exclude_merchant_ids: splitTokens(fields.exclude_merchant_ids) ?? undefined,
+    filter: parseJsonField("Filter", fields.filter),
     limit: Number(limit),
   };
 }
@@ -58,6 +61,7 @@ function renderAnswer({ hits, partial, coverage, stats }) {
     Category: (hit) => String(hit.category_id),
     Tier: (hit) => createBadge(hit.tier, hit.tier),
     Uploaded: (hit) => formatTime(hit.uploaded_at),
+    ...(hits[0]?.attributes && { Attributes: (hit) => formatValues(hit.attributes) }),
   });
   setContent("search-statistics", statistics.join(" · "));
   setContent("coverage", ...coverage.ranges.map(createRangeRow));
