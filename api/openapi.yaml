@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Kestrel photo search
   version: "1"
-  description: The schemas of the HTTP API. docs/api.md describes its behavior and limits.
+  description: >-
+    The schemas of the HTTP API. docs/api.md describes its behavior and limits. Every response has
+    the header X-Request-Id, which repeats that of the request or is generated.
 security: [{bearerKey: []}]
 
 x-error-responses: &errors
@@ -393,6 +395,7 @@ components:
     Version:
       $ref: "#/components/schemas/Uint64"
       description: Chosen by the client. An item applies only if it is above the stored version.
+    Model: {type: string, description: The encoder. It gets 409 if the setting embedding.model differs.}
     AttributeName: {type: string, pattern: "^[a-z][a-z0-9_]{0,31}$"}
     AttributeInteger: {type: integer, minimum: -2147483648, maximum: 2147483647}
     Tags:
@@ -522,6 +525,8 @@ components:
         min_score: {$ref: "#/components/schemas/Score"}
         min_log_position: {$ref: "#/components/schemas/Uint64"}
         timeout_ms: {$ref: "#/components/schemas/Timeout"}
+        model: {$ref: "#/components/schemas/Model"}
+        profile: {type: boolean, default: false, description: True needs the read scope too.}
         allow_partial: {type: boolean, default: true}
     SearchResponse:
       type: object
@@ -532,6 +537,18 @@ components:
         partial: {type: boolean}
         coverage: {$ref: "#/components/schemas/Coverage"}
         stats: {$ref: "#/components/schemas/SearchStatistics"}
+        profile: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
+    Attempt:
+      type: object
+      additionalProperties: false
+      required: [node, tier, partitions, took_ms, outcome]
+      properties:
+        node: {type: string}
+        tier: {$ref: "#/components/schemas/Tier"}
+        partitions: {type: integer}
+        took_ms: {type: number}
+        outcome: {enum: [ok, cancelled, timeout, unavailable, overloaded, lagging, not_loaded,
+          corrupt, work_limit]}
     Hit:
       type: object
       additionalProperties: false
@@ -590,6 +607,7 @@ components:
       properties:
         images:
           {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/UploadedImage"}}
+        model: {$ref: "#/components/schemas/Model"}
     UploadedImage:
       type: object
       additionalProperties: false
@@ -609,6 +627,7 @@ components:
       properties:
         merchant_id: {$ref: "#/components/schemas/Id"}
         images: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ProductImage"}}
+        model: {$ref: "#/components/schemas/Model"}
         attributes: {$ref: "#/components/schemas/AttributeValues"}
         version: {$ref: "#/components/schemas/Version"}
     ProductImage:

@@ -3,6 +3,7 @@
 from kestrel_search.client import Client
 from kestrel_search.errors import ApiError, KestrelError, UnavailableError
 from kestrel_search.models import (
+    Attempt,
     Attribute,
     AttributeChange,
     Buyer,
@@ -19,6 +20,7 @@ from kestrel_search.models import (
 
 __all__ = [
     "ApiError",
+    "Attempt",
     "Attribute",
     "AttributeChange",
     "Buyer",

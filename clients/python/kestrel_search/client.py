@@ -18,6 +18,7 @@ from kestrel_search.attributes import (
 from kestrel_search.batching import BATCH_SIZE, split_batches
 from kestrel_search.encoding import (
     DIMENSION,
+    check_request_id,
     convert_to_list,
     encode_category_column,
     encode_fields,
@@ -61,6 +62,7 @@ class Client:
     under its own idempotency key for `retry_timeout_s`. It returns the log position of its last
     item (0 without items), which a read accepts as `min_log_position`. An item whose version is
     not above the stored one changes nothing, and is listed in the result's `stale_ids`.
+    `model` names the encoder of the vectors, which a cluster with another one refuses.
     """
 
     def __init__(
@@ -71,7 +73,9 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         attempt_timeout_s: float = 10,
         retry_timeout_s: float = 60,
+        model: str | None = None,
     ) -> None:
+        self._model = model
         urls = [urls] if isinstance(urls, str) else convert_to_list(urls, "urls")
         self._transport = Transport(urls, api_key, ca_file, attempt_timeout_s)
         self._attempt_timeout_s = attempt_timeout_s
@@ -109,6 +113,8 @@ class Client:
         min_log_position: int | None = None,
         timeout_ms: int = 400,
         allow_partial: bool = True,
+        profile: bool = False,
+        request_id: str | None = None,
     ) -> SearchResult:
         """Find what `buyer` may see near `vector`, or near the stored image `image_id`.
 
@@ -135,10 +141,15 @@ class Client:
             min_log_position=min_log_position,
             timeout_ms=timeout_ms,
             allow_partial=allow_partial,
+            profile=profile or None,
+            model=self._model,
         )
         timeout_s = timeout_ms / 1000 + SEARCH_TIMEOUT_MARGIN_S
-        reply = self._transport.send_request("POST", "/v1/search", body, timeout_s)
-        return SearchResult.from_json(reply)
+        request_id = uuid.uuid4().hex if request_id is None else check_request_id(request_id)
+        reply = self._transport.send_request(
+            "POST", "/v1/search", body, timeout_s, request_id=request_id
+        )
+        return SearchResult.from_json(reply, request_id)
 
     def upload_images(
         self,
@@ -196,7 +207,9 @@ class Client:
             {"image_id": image} | encode_image_fields(vector, category)
             for image, category, vector in rows
         ]
-        body = encode_fields(merchant_id=merchant_id, images=images, version=version)
+        body = encode_fields(
+            merchant_id=merchant_id, images=images, version=version, model=self._model
+        )
         if attributes is not None:
             body["attributes"] = encode_values(attributes, "attributes")
         key = idempotency_key or uuid.uuid4().hex
@@ -412,7 +425,7 @@ class Client:
         position = offset = 0
         stale_ids = []
         for batch in split_batches(items):
-            body = {field: batch}
+            body = {field: batch} | encode_fields(model=self._model if field == "images" else None)
             if versions:
                 body["versions"] = versions[offset : offset + len(batch)]
             position = result = self._send_write("POST", path, body, key, offset)

@@ -15,6 +15,7 @@ DIMENSION = 64
 MAX_CATEGORY_ID = 65_535
 MAX_REGION_LENGTH = 32
 MAX_REGION_COUNT = 1000
+MAX_REQUEST_ID_LENGTH = 128
 MAX_BUYER_COUNT = 1_000_000
 MAX_BODY_BYTES = 8 << 20
 
@@ -127,6 +128,17 @@ def encode_visibility_change(change: VisibilityChange) -> Json:
             f"{MAX_BODY_BYTES}; divide its lists among several changes"
         )
     return body
+
+
+def check_request_id(value: str) -> str:
+    """A gateway would replace an invalid ID, and its log would not have the caller's."""
+    is_text = isinstance(value, str) and value.isascii() and value.isprintable()
+    if not is_text or not 0 < len(value) <= MAX_REQUEST_ID_LENGTH or value != value.strip():
+        raise ValueError(
+            f"request_id must be 1 to {MAX_REQUEST_ID_LENGTH} printable ASCII characters "
+            f"without leading or trailing spaces, got {value!r}"
+        )
+    return value
 
 
 def order_items(items: list[Any], source: Iterable[Any]) -> list[Any]:

@@ -176,16 +176,35 @@ class Coverage:
 
 
 @dataclass(frozen=True)
+class Attempt:
+    """One request of a search to a node."""
+
+    node: str
+    tier: Tier
+    partitions: int
+    took_ms: float
+    outcome: str
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        return cls(body["node"], body["tier"], body["partitions"], body["took_ms"], body["outcome"])
+
+
+@dataclass(frozen=True)
 class SearchResult:
     hits: list[Hit]
     partial: bool
     coverage: Coverage
     stats: Mapping[str, float]
+    profile: list[Attempt] = field(default_factory=list)
+    request_id: str = field(default="", compare=False)  # As in the log of slow searches.
 
     @classmethod
-    def from_json(cls, body: Json) -> Self:
+    def from_json(cls, body: Json, request_id: str = "") -> Self:
         hits = [Hit(**_parse_summary(hit), score=hit["score"]) for hit in body["hits"]]
-        return cls(hits, body["partial"], Coverage.from_json(body["coverage"]), body["stats"])
+        coverage = Coverage.from_json(body["coverage"])
+        profile = [Attempt.from_json(attempt) for attempt in body.get("profile", ())]
+        return cls(hits, body["partial"], coverage, body["stats"], profile, request_id)
 
 
 @dataclass(frozen=True)

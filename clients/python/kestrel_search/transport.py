@@ -107,10 +107,12 @@ class Transport:
         attempt_timeout_s: float,
         retry_timeout_s: float = 0,
         idempotency_key: str | None = None,
+        request_id: str | None = None,
     ) -> Json:
         """Try each gateway once, then repeat with backoff for up to `retry_timeout_s`."""
         payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
         headers = self._headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
+        headers |= {"X-Request-Id": request_id} if request_id else {}
         deadline = time.monotonic() + retry_timeout_s
         backoff_s = FIRST_BACKOFF_S
         may_be_saved = False  # By an earlier attempt.

@@ -21,6 +21,8 @@ struct Settings {
   std::string store_ca_file;
   bool store_virtual_host = false;
 
+  std::string embedding_model;
+
   // Log.
   bool log_trim = false;
   std::uint64_t log_chunk_kb = 16 << 10;
@@ -60,6 +62,7 @@ struct Settings {
   double gateway_id_filter_memory_percent = 40;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
+  double gateway_slow_search_ms = 150;
   std::string gateway_certificate_file;
   std::string gateway_private_key_file;
 
@@ -76,6 +79,8 @@ struct Settings {
     visit("store.credentials_file", store_credentials_file);
     visit("store.ca_file", store_ca_file);
     visit("store.virtual_host", store_virtual_host);
+
+    visit("embedding.model", embedding_model);
 
     visit("log.trim", log_trim);
     visit("log.chunk_kb", log_chunk_kb);
@@ -105,6 +110,7 @@ struct Settings {
     visit("gateway.id_filter_memory_percent", gateway_id_filter_memory_percent);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);
+    visit("gateway.slow_search_ms", gateway_slow_search_ms);
     visit("gateway.certificate_file", gateway_certificate_file);
     visit("gateway.private_key_file", gateway_private_key_file);
   }

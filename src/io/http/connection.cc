@@ -240,7 +240,8 @@ void Connection::send_response(const Response& response) {
   if (!parser_) return;
   response_ = ResponseWriter(response, {.is_head = parser_->is_head(),
                                         .is_version_1_0 = parser_->is_version_1_0(),
-                                        .keeps_alive = keeps_alive_});
+                                        .keeps_alive = keeps_alive_,
+                                        .request_id = request_.request_id});
   keeps_alive_ = response_.keeps_alive();
   if (is_public() || response_.has_body_source()) return queue_transfer();
   response_.write_part(*stream_);

@@ -271,6 +271,12 @@ std::optional<std::int32_t> JsonValue::find_int32() const {
   return static_cast<std::int32_t>(value);
 }
 
+std::optional<std::string_view> JsonValue::find_string_member(std::string_view key) const {
+  std::string_view text;
+  if (element_[key].get(text)) return std::nullopt;
+  return text;
+}
+
 std::string JsonValue::format_excerpt() const {
   constexpr std::size_t kMaxExcerptBytes = 100;
   std::string text = simdjson::minify(element_);

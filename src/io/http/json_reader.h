@@ -59,6 +59,7 @@ class JsonValue {
   bool is_string() const { return element_.is_string(); }
   bool is_bool() const { return element_.is_bool(); }
   std::optional<std::int32_t> find_int32() const;
+  std::optional<std::string_view> find_string_member(std::string_view key) const;
   // The start of the value's JSON text.
   std::string format_excerpt() const;
 

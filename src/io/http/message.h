@@ -21,6 +21,9 @@ struct Request {
   std::string target;  // Percent-encoded letters, digits and "-._~" are decoded.
   std::string authorization;
   std::optional<std::string> idempotency_key;
+  // The header X-Request-Id if it has 1 to 128 printable ASCII characters, and otherwise a new ID.
+  // Every response repeats it.
+  std::string request_id;
   TagCondition if_match = TagCondition::kAbsent;
   TagCondition if_none_match = TagCondition::kAbsent;
   std::string body;

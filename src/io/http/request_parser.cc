@@ -2,9 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <charconv>
+#include <random>
+
+#include "base/bytes.h"
 
 namespace kestrel::http {
 namespace {
@@ -13,6 +17,21 @@ using boost::beast::iequals;
 
 // A connection keeps buffers up to this size for its next request.
 constexpr std::size_t kMaxReusedFieldBytes = 256;
+constexpr std::size_t kMaxRequestIdBytes = 128;
+
+void generate_request_id(std::string& request_id) {
+  thread_local std::uint64_t counter = [] {
+    std::random_device device;
+    return std::uniform_int_distribution<std::uint64_t>()(device);
+  }();
+  request_id.resize(16);
+  fmt::format_to(request_id.data(), FMT_COMPILE("{:016x}"), mix_bits(counter++));
+}
+
+bool is_valid_request_id(std::string_view value) {
+  return !value.empty() && value.size() <= kMaxRequestIdBytes &&
+         std::ranges::all_of(value, absl::ascii_isprint);
+}
 
 void clear_field(std::string& field) {
   field.clear();
@@ -73,6 +92,7 @@ RequestParser::RequestParser(Request& request) : request_(request) {
   for (std::string* field : {&request_.method, &request_.target, &request_.authorization})
     clear_field(*field);
   request_.idempotency_key.reset();
+  generate_request_id(request_.request_id);
   request_.if_match = request_.if_none_match = TagCondition::kAbsent;
   request_.body.clear();
 }
@@ -128,6 +148,8 @@ void RequestParser::on_field_impl(Field field, Text name, Text value, Error& err
     case Field::if_none_match:
       return add_condition(value, TagCondition::kAny, request_.if_none_match);
     default:
+      if (iequals(name, "X-Request-Id") && is_valid_request_id(value))
+        request_.request_id = std::string_view(value);
       if (!iequals(name, "Idempotency-Key")) return;
       if (request_.idempotency_key) field_error_ = "Idempotency-Key: duplicate header";
       request_.idempotency_key = std::string_view(value);

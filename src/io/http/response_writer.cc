@@ -31,8 +31,9 @@ ResponseWriter::ResponseWriter(const Response& response, Options options)
   const std::optional<std::size_t> byte_count =
       response.source.append_part ? response.source.byte_count : response.body.size();
   fmt::memory_buffer head;
-  fmt::format_to(fmt::appender(head), FMT_COMPILE("HTTP/1.1 {} {}\r\n{}{}"), response.status,
-                 std::string_view(obsolete_reason(status)), response.headers, get_date_header());
+  fmt::format_to(fmt::appender(head), FMT_COMPILE("HTTP/1.1 {} {}\r\n{}{}X-Request-Id: {}\r\n"),
+                 response.status, std::string_view(obsolete_reason(status)), response.headers,
+                 get_date_header(), options.request_id);
   if (has_content) {
     fmt::format_to(fmt::appender(head), FMT_COMPILE("Content-Type: {}\r\n"), response.content_type);
     if (byte_count) {

@@ -14,6 +14,7 @@ class ResponseWriter {
     bool is_head = false;
     bool is_version_1_0 = false;
     bool keeps_alive = false;
+    std::string_view request_id;
   };
 
   // Is finished.

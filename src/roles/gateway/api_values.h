@@ -22,6 +22,8 @@ CategoryId read_category_id(const http::JsonValue& value);
 Vector read_vector(const http::JsonValue& value);
 // Returns the region in upper case.
 std::string read_region(const http::JsonValue& value);
+// Call::read_body compares the name with the setting.
+inline void check_model_name(const http::JsonValue& value) { value.read_string(); }
 Clock::duration read_timeout(const http::JsonValue& value);
 // Finds timeout_ms without parsing `body`, which may be invalid.
 std::optional<Clock::duration> scan_timeout(std::string_view body);

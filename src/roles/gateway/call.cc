@@ -23,8 +23,22 @@ bool Call::read_body(http::JsonVisitor visit, const AttributeReader* attributes)
     send_error(429, "overloaded", "too many large requests are in progress");
     return false;
   }
-  const Status status = worker->json.read_document(get_request().body, visit);
+  const std::string& model = worker->services.context.node.settings.embedding_model;
+  std::optional<std::string> other_model;
+  const Status status = worker->json.read_document(get_request().body, [&](const auto& body) {
+    visit(body);
+    if (const auto name = model.empty() ? std::nullopt : body.find_string_member("model");
+        name && name != model)
+      other_model = *name;
+  });
   if (is_large) worker->services.parse_permits.release();
+  if (status.ok() && other_model) {
+    send_error(409, "conflict",
+               fmt::format("model: the request has vectors of \"{:.200}\", but the cluster's "
+                           "embedding.model is \"{}\"",
+                           *other_model, model));
+    return false;
+  }
   if (status.ok()) return true;
   if (attributes == nullptr || !attributes->has_undeclared_name() || has_confirmed_schema) {
     send_error(400, "invalid_argument", get_message(status));

@@ -15,6 +15,7 @@
 #include "roles/gateway/request_metrics.h"
 #include "roles/gateway/routes.h"
 #include "roles/gateway/shared_report.h"
+#include "roles/gateway/slow_search_log.h"
 
 namespace kestrel::gateway {
 
@@ -28,6 +29,7 @@ struct Services {
   const LogMonitor& log_monitor;
   recall::RecentQueries& recent_queries;
   std::counting_semaphore<>& parse_permits;  // For large bodies.
+  SlowSearchLog& slow_searches;
 };
 
 struct Reports {
@@ -57,9 +59,9 @@ http::Response make_unauthenticated_response(std::string_view message);
 // Exactly one send_* call, on the worker's loop, ends it. Copyable.
 struct Call {
   const http::Request& get_request() const { return exchange.get_request(); }
-  // Returns false, after sending a 400 or 429, if the body is invalid or memory is short. If
-  // `attributes`, which `visit` uses, finds an undeclared name, it instead runs the handler again
-  // with a schema that the log has confirmed.
+  // Returns false, after sending a 400, 429 or 409, if the body is invalid, memory is short, or its
+  // field `model` differs from the setting. If `attributes`, which `visit` uses, finds an
+  // undeclared name, it instead runs the handler again with a schema that the log has confirmed.
   [[nodiscard]] bool read_body(http::JsonVisitor visit,
                                const AttributeReader* attributes = nullptr) const;
   // Reflects every position that the gateway has applied.

@@ -90,8 +90,10 @@ Status run_gateway(const config::NodeContext& context) {
   recall::RecentQueries recent_queries;
   std::counting_semaphore<> parse_permits(
       std::max<std::ptrdiff_t>(1, context.node.settings.node_memory_mb / kMemoryMbPerLargeParse));
-  const Services services{context,      log,         cluster,        admin_queue,
-                          loop_metrics, log_monitor, recent_queries, parse_permits};
+  SlowSearchLog slow_searches(context.node.settings.gateway_slow_search_ms);
+  const Services services{context,        log,           cluster,
+                          admin_queue,    loop_metrics,  log_monitor,
+                          recent_queries, parse_permits, slow_searches};
   Reports reports{{services, render_status, std::chrono::seconds(3)},
                   {services, render_metrics, std::chrono::seconds(1)},
                   {services, render_keys, std::chrono::seconds(5)}};

@@ -11,27 +11,41 @@ bool has_added_tags(const attributes::Schema& schema, const UnknownTags& tags) {
       tags, [&](const auto& tag) { return schema.find_tag(tag.first, tag.second).has_value(); });
 }
 
+void log_if_slow(const Call& call, std::span<const query::AttemptProfile> lookup_profile,
+                 std::span<const query::AttemptProfile> search_profile = {}) {
+  SlowSearchLog& log = call.worker->services.slow_searches;
+  const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
+  if (!log.is_slow(elapsed)) return;
+  std::vector profile(lookup_profile.begin(), lookup_profile.end());
+  profile.insert(profile.end(), search_profile.begin(), search_profile.end());
+  log.add_search(call.get_request().request_id, elapsed, profile);
+}
+
 void search_by_vector(const Call& call, SearchRequest& request) {
   call.worker->services.recent_queries.offer_search(request.spec);
   call.start_read(
       std::move(request.spec),
       [call, allows_partial = request.allows_partial, max_hit_count = request.max_hit_count,
-       unknown_tags = std::move(request.unknown_tags)](query::ReadResult result) {
+       unknown_tags = std::move(request.unknown_tags), has_profile = request.has_profile,
+       lookup_profile = std::move(request.lookup_profile)](query::ReadResult result) {
         const attributes::Schema& schema = *call.get_schema();
         if (has_added_tags(schema, unknown_tags)) return handle_search(call);
         if (result.images.size() > max_hit_count) result.images.resize(max_hit_count);
         const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
         call.worker->metrics.record_search(result, elapsed);
+        log_if_slow(call, lookup_profile, result.profile);
         if (result.coverage.is_partial() && !allows_partial)
           return call.send_coverage_error(result.coverage);
-        call.send_response(
-            {.body = write_search_response(result, schema, elapsed, call.has_read_scope)});
+        call.send_response({.body = write_search_response(result, schema, elapsed,
+                                                          call.has_read_scope, has_profile)});
       });
 }
 
 // A hidden image gets the same response as an unknown one.
 void search_by_found_image(const Call& call, SearchRequest& request,
                            const query::ReadResult& lookup) {
+  if (!lookup.vector) log_if_slow(call, lookup.profile);
+  request.lookup_profile = lookup.profile;
   if (lookup.images.empty() && lookup.coverage.is_partial()) {
     // Which ranges are not covered depends on where a hidden image is stored.
     return call.send_error(503, "incomplete_coverage",
@@ -88,6 +102,9 @@ void handle_search(const Call& call) {
     read_search_request(body, attributes, request);
   };
   if (!call.read_body(read_request, &attributes)) return;
+  // Which nodes a search asks, and for how long, depends on hidden images.
+  if (request.has_profile && !call.has_read_scope)
+    return call.send_error(403, "permission_denied", "profile: the key lacks the read scope");
   if (!request.spec.request.search().excluded_merchant_ids().empty() &&
       !call.check_feature("exclude_merchant_ids", manifest::kAttributeLevel)) {
     return;

@@ -137,6 +137,8 @@ void read_search_request(const JsonValue& body, AttributeReader& attributes,
        [&](auto& value) { search.set_max_uploaded_at_ms(read_last_time_before(value)); }},
       {"min_log_position", kOptional,
        [&](auto& value) { spec.min_position = value.read_uint64(); }},
+      {"model", kOptional, check_model_name},
+      {"profile", kOptional, [&](auto& value) { request.has_profile = value.read_bool(); }},
       {"timeout_ms", kOptional, [&](auto& value) { spec.timeout = read_timeout(value); }},
       {"allow_partial", kOptional,
        [&](auto& value) { request.allows_partial = value.read_bool(); }},
@@ -157,7 +159,8 @@ void read_search_request(const JsonValue& body, AttributeReader& attributes,
 }
 
 std::string write_search_response(const query::ReadResult& result, const attributes::Schema& schema,
-                                  Clock::duration elapsed, bool with_work_counts) {
+                                  Clock::duration elapsed, bool with_work_counts,
+                                  bool with_profile) {
   http::JsonWriter writer(1024 + 220 * result.images.size());
   writer.begin_object().add_key("hits").begin_array();
   for (const query::Image& hit : result.images) {
@@ -174,9 +177,31 @@ std::string write_search_response(const query::ReadResult& result, const attribu
   writer.add_key("extra_attempts").add_number(statistics.extra_attempt_count);
   writer.add_key("page_reads").add_number(statistics.page_read_count);
   writer.add_key("distances").add_number(statistics.distance_count);
-  const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
-  writer.add_key("took_ms").add_number(elapsed_us / 1000.0);
-  return writer.end_object().end_object().take_text();
+  write_duration_field(elapsed, writer);
+  writer.end_object();
+  if (with_profile) write_profile_field(result.profile, writer);
+  return writer.end_object().take_text();
+}
+
+void write_duration_field(Clock::duration duration, http::JsonWriter& writer) {
+  const auto duration_us = std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
+  writer.add_key("took_ms").add_number(duration_us / 1000.0);
+}
+
+void write_profile_field(std::span<const query::AttemptProfile> profile, http::JsonWriter& writer) {
+  writer.add_key("profile").begin_array();
+  for (const query::AttemptProfile& attempt : profile) {
+    writer.begin_object().add_key("node").add_string(attempt.node_name);
+    writer.add_key("tier").add_string(get_tier_name(attempt.tier));
+    writer.add_key("partitions").add_number(attempt.partition_count);
+    write_duration_field(attempt.duration, writer);
+    std::string_view outcome = "cancelled";
+    if (attempt.failure)
+      outcome =
+          attempt.failure == query::Failure::kNone ? "ok" : get_failure_name(*attempt.failure);
+    writer.add_key("outcome").add_string(outcome).end_object();
+  }
+  writer.end_array();
 }
 
 }  // namespace kestrel::gateway

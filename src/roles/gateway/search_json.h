@@ -13,12 +13,18 @@ struct SearchRequest {
   bool excludes_source_product = false;
   bool allows_partial = true;
   UnknownTags unknown_tags;  // See ParsedFilter.
+  bool has_profile = false;
+  std::vector<query::AttemptProfile> lookup_profile;  // Of the read of `image_id`.
 };
 
 void read_search_request(const http::JsonValue& body, AttributeReader& attributes,
                          SearchRequest& request);
 // The counts of work include hidden images, so they are 0 unless `with_work_counts` is set.
 std::string write_search_response(const query::ReadResult& result, const attributes::Schema& schema,
-                                  Clock::duration elapsed, bool with_work_counts = true);
+                                  Clock::duration elapsed, bool with_work_counts = true,
+                                  bool with_profile = false);
+// They write "took_ms" and "profile" into an open object.
+void write_duration_field(Clock::duration duration, http::JsonWriter& writer);
+void write_profile_field(std::span<const query::AttemptProfile> profile, http::JsonWriter& writer);
 
 }  // namespace kestrel::gateway

@@ -160,7 +160,11 @@ void read_items(const JsonValue& body, std::string_view field_name, http::JsonVi
 
 void read_image_upload(const JsonValue& body, AttributeReader& attributes,
                        pb::ImageUpload& upload) {
-  read_items(body, "images", [&](auto& item) { read_image(item, attributes, upload); });
+  const auto read_item = [&](const JsonValue& item) { read_image(item, attributes, upload); };
+  body.read_object({
+      {"images", kRequired, [&](auto& items) { items.read_array(1, kMaxItemCount, read_item); }},
+      {"model", kOptional, check_model_name},
+  });
 }
 
 void read_product_replacement(const JsonValue& body, ProductId product_id,
@@ -172,6 +176,7 @@ void read_product_replacement(const JsonValue& body, ProductId product_id,
       {"merchant_id", kRequired, [&](auto& value) { merchant_id = value.read_id(); }},
       {"images", kRequired, [&](auto& items) { read_product_images(items, upload); }},
       {"attributes", kOptional, make_attribute_reader(attributes, values)},
+      {"model", kOptional, check_model_name},
       {"version", kOptional, make_version_reader(write)},
   });
   if (upload.image_ids().empty()) return write.mutable_delete_products()->add_ids(product_id);

@@ -31,6 +31,7 @@ function buildRequest(form) {
     exclude_merchant_ids: splitTokens(fields.exclude_merchant_ids) ?? undefined,
     filter: parseJsonField("Filter", fields.filter),
     limit: Number(limit),
+    profile: true,
   };
 }
 
@@ -46,7 +47,17 @@ function createRangeRow(range) {
   );
 }
 
-function renderAnswer({ hits, partial, coverage, stats }) {
+function createProfileTable(profile) {
+  return createTable(profile, {
+    "Attempt at": (attempt) => attempt.node,
+    Tier: (attempt) => createBadge(attempt.tier, attempt.tier),
+    Partitions: (attempt) => String(attempt.partitions),
+    Time: (attempt) => `${attempt.took_ms.toFixed(1)} ms`,
+    Outcome: (attempt) => attempt.outcome.replaceAll("_", " "),
+  });
+}
+
+function renderAnswer({ hits, partial, coverage, stats, profile }) {
   const statistics = [
     partial ? "partial" : "complete",
     `${stats.took_ms.toFixed(1)} ms`,
@@ -66,13 +77,14 @@ function renderAnswer({ hits, partial, coverage, stats }) {
   setContent("search-statistics", statistics.join(" · "));
   setContent("coverage", ...coverage.ranges.map(createRangeRow));
   setContent("hits", hits.length ? table : createNote("No visible image matches."));
+  if (profile.length) setContent("profile", createProfileTable(profile));
 }
 
 export async function submitSearch(event) {
   event.preventDefault();
   const button = event.target.querySelector("button");
   button.disabled = true;
-  for (const id of ["search-error", "search-statistics", "coverage", "hits"]) setContent(id);
+  for (const id of ["search-error", "search-statistics", "coverage", "hits", "profile"]) setContent(id);
   try {
     renderAnswer(await callApi("v1/search", buildRequest(event.target)));
   } catch (error) {

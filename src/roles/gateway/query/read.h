@@ -8,7 +8,7 @@
 
 #include "base/vector.h"
 #include "cluster/proto/search.pb.h"
-#include "roles/gateway/query/coverage.h"
+#include "roles/gateway/query/attempt_profile.h"
 
 namespace kestrel::query {
 
@@ -78,6 +78,7 @@ struct ReadResult {
   PerTier<std::uint64_t> image_counts = {};
   Coverage coverage;
   ReadStatistics statistics;
+  std::vector<AttemptProfile> profile;  // In the order of sending.
 };
 
 // The error is kUnavailable if freshness is unconfirmed, and kDeadlineExceeded if the gateway did

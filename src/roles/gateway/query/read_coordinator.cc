@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "roles/gateway/query/image_merge.h"
+#include "roles/gateway/query/read_messages.h"
 
 namespace kestrel::query {
 namespace {
@@ -17,6 +18,7 @@ constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
 // A plan ends this long before its read position would leave the freshness bound.
 constexpr std::int64_t kExpiryMarginMs = 250;
+constexpr std::size_t kExpectedAttemptCount = 8;
 
 Deadline get_plan_expiry(const FreshnessTracker& freshness, LogPosition position,
                          const Instant& now) {
@@ -35,6 +37,16 @@ Congestion get_congestion(const pb::ReadResponse& response, Clock::duration time
   const std::chrono::microseconds delay(response.queue_delay_us());
   return delay > std::max(timeout / 10, kMinCongestionDelay) ? Congestion::kDelayed
                                                              : Congestion::kNone;
+}
+
+// Returns the first failure of a target.
+Failure find_attempt_failure(const Result<pb::ReadResponse>& response) {
+  if (!response.ok()) return Failure::kUnavailable;
+  for (const int outcome : response->outcomes()) {
+    if (outcome != pb::TARGET_OUTCOME_COMPLETE)
+      return convert_outcome(static_cast<pb::TargetOutcome>(outcome));
+  }
+  return Failure::kNone;
 }
 
 }  // namespace
@@ -125,6 +137,9 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
   if (const auto entry = reads_.find(attempt.read_id); entry != reads_.end()) {
     Read& read = entry->second;
     if (read.plan && read.plan_count == attempt.plan_count) {
+      AttemptProfile& profile = read.profile[attempt.profile_index];
+      profile.duration = now.steady - attempt.sent_at;
+      profile.failure = find_attempt_failure(response);
       read.plan->find_tier(attempt.tier)
           ->handle_response(attempt.attempt_index, response.ok() ? &*response : nullptr,
                             now.steady);
@@ -328,7 +343,11 @@ void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
           .hedge_delay = attempt.hedge_delay,
           .sent_at = now,
           .deadline = now + std::chrono::microseconds(request.timeout_us()),
-          .work_allowance = request.work_allowance()};
+          .work_allowance = request.work_allowance(),
+          .profile_index = read.profile.size()};
+      read.profile.reserve(kExpectedAttemptCount);
+      read.profile.push_back({attempt.node->get_endpoint().name, tier,
+                              static_cast<std::uint32_t>(attempt.target_indexes.size())});
       read.attempt_ids.push_back(attempt_id);
       attempt.node->start_attempt(now);
       transport_.send_read(attempt.node->get_endpoint(), attempt_id, request);
@@ -342,11 +361,13 @@ void ReadCoordinator::drop_plan(ReadId read_id, Read& read, Clock::time_point no
   read.plan.reset();
   for (const AttemptId attempt_id : read.attempt_ids) {
     const auto pending = pending_attempts_.find(attempt_id);
+    if (pending == pending_attempts_.end()) continue;
+    const bool is_overdue = now >= pending->second.deadline;
+    AttemptProfile& profile = read.profile[pending->second.profile_index];
+    profile.duration = now - pending->second.sent_at;
+    if (is_overdue) profile.failure = Failure::kTimeout;
     // A lookup costs a node no more than its cancellation would.
-    if (pending == pending_attempts_.end() || now >= pending->second.deadline ||
-        read.spec.request.has_lookup()) {
-      continue;
-    }
+    if (is_overdue || read.spec.request.has_lookup()) continue;
     pb::CancelReadRequest request;
     request.set_read_id(read.spec.request.read_id());
     transport_.send_cancel(pending->second.node->get_endpoint(), request);
@@ -373,6 +394,7 @@ void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> re
                                   Clock::time_point now) {
   const ReadCallback callback = std::move(entry->second.callback);
   drop_plan(entry->first, entry->second, now);
+  if (result.ok()) result->profile = std::move(entry->second.profile);
   wakeups_.erase({entry->second.wakeup, entry->first});
   reads_.erase(entry);
   callback(std::move(result));

@@ -85,6 +85,7 @@ class ReadCoordinator {
     PerTier<std::optional<Deadline>> slot_deadlines;
     std::optional<Deadline> slot_wait_deadline;  // Set while it waits for a cold slot.
     absl::InlinedVector<AttemptId, 4> attempt_ids;
+    std::vector<AttemptProfile> profile;  // Of all plans.
   };
   using ReadMap = std::pmr::map<ReadId, Read>;
 
@@ -99,6 +100,7 @@ class ReadCoordinator {
     Clock::time_point sent_at;
     Deadline deadline;  // The node stops by then.
     std::uint64_t work_allowance;
+    std::size_t profile_index;
   };
 
   // Returns true, after cutting `plan` off, if its read position is about to become stale.
