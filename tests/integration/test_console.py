@@ -206,6 +206,50 @@ def test_late_reply_does_not_replace_a_newer_product(console):
     assert console.get_text("#product-summary") == "1 image"
 
 
+def test_attributes_are_declared_changed_and_filtered_by(console):
+
+    def submit_in_selected_form(form, options, **fields):
+        for name, option in options.items():
+            console.find_element(By.CSS_SELECTOR, f"{form} [name={name}]").send_keys(option)
+        console.submit_form(form, **fields)
+
+    def search_until(selector, text, **fields):
+        def search_once():
+            console.submit_form("#search", query=MAX_ID, **fields)
+            wait_until(lambda: console.get_text("#hits"), "an answer")
+            return text in console.get_text(selector)
+
+        wait_until(search_once, f"{text!r} in {selector}")
+
+    markup = "<i>a</i>"
+    console.wait_for_text("#declarations", "No attribute is declared.")
+    for name, options in [
+        ("colors", {"type": "tags"}),
+        ("rating", {"type": "integer", "target": "merchant"}),
+    ]:
+        submit_in_selected_form("#declaration", options, name=name)
+        console.switch_to.alert.accept()
+        console.wait_for_text("#attribute-outcome", f"{name} is declared")
+    assert "merchant.rating" in console.get_text("#declarations")
+
+    console.submit_form("#attribute-change", id=17, set='{"colors": 5}')
+    console.wait_for_text("#attribute-error", "set.colors: expected an array of strings, got 5")
+    console.submit_form("#attribute-change", set=json.dumps({"colors": [markup]}))
+    console.wait_for_text("#attribute-outcome", "product 17 is saved")
+    submit_in_selected_form("#attribute-change", {"target": "merchant"}, id=1, set='{"rating": 4}')
+    console.wait_for_text("#attribute-outcome", "merchant 1 is saved")
+
+    conditions = json.dumps({"colors": {"any": [markup]}, "merchant.rating": {"gte": 4}})
+    search_until("#hits", f'colors: ["{markup}"]', filter=conditions)
+    assert len(console.find_elements(By.CSS_SELECTOR, "#hits tbody tr")) == 1
+    assert "cold-" in console.get_text("#profile")
+    search_until("#hits", "No visible image", exclude_merchant_ids="2, 1")
+    console.submit_form("#attribute-change", set="", unset="rating")
+    search_until("#hits", "No visible image", exclude_merchant_ids="")
+    console.submit_form("#search", filter="{")
+    console.wait_for_text("#search-error", "Filter: invalid JSON")
+
+
 def test_invalid_search_shows_the_error(console):
     console.submit_form("#search", query="1, 2, 3")
     console.wait_for_text("#search-error", "vector: expected 64 numbers, got 3")

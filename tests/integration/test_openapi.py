@@ -22,6 +22,7 @@ checks.positive_data_acceptance.enabled = false
 def test_generated_requests_get_responses_that_match_the_schema(cluster, tmp_path, monkeypatch):
     gateway = cluster.gateway
     gateway.change_visibility([0, 1], mode="public")
+    gateway.declare_attribute("price_cents", "integer")
     gateway.declare_attribute("ship_from", "tags", "merchant")
     gateway.run_handoff(gateway.upload_images(make_images(range(100))) - 50)
     gateway.call_endpoint("POST", "/v1/admin/keys", {"name": "rotated", "scopes": ["search"]})

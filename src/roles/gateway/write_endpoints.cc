@@ -302,10 +302,7 @@ void handle_replace_visibility(const Call& call) {
 
 void handle_declare_attribute(const Call& call) {
   append_write(call, [](const http::JsonValue& body, pb::Write& write) {
-    pb::Attribute& declaration = *write.mutable_declare_attributes()->add_attributes();
-    read_declaration(body, declaration);
-    if (declaration.target() == pb::ATTRIBUTE_TARGET_PRODUCT)
-      body.report_error("target: only attributes of merchants are supported");
+    read_declaration(body, *write.mutable_declare_attributes()->add_attributes());
   });
 }
 
