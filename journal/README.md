@@ -116,6 +116,7 @@ are single runs on a loaded machine, and show only large effects.
 - [final-checks](final-checks.md): The large runs before release 0.2.0
 - [continuous-integration](continuous-integration.md): The duration of CI
 - [halving-ci](halving-ci.md): Halving the duration of CI
+- [sanitizer-speed](sanitizer-speed.md): Compilers, runtimes and optimization of the sanitizer builds
 
 ## Measurements
 
