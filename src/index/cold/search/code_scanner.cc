@@ -8,6 +8,8 @@
 namespace kestrel::cold {
 namespace {
 
+// Reads cost more than the scan, so a low effort mostly saves reads.
+constexpr float kLowEffortExponent = 0.04F;
 constexpr std::size_t kMaxDeferredNodeCount = 512;
 constexpr std::size_t kSeenBlockTableSize = 2048;
 constexpr std::uint32_t kWholeBlock = (1U << kRowsPerBlock) - 1;
@@ -57,6 +59,7 @@ CodeScanner::CodeScanner(const SegmentFile& file, const Vector& rotated_query, f
       codebook_(resident_.codebook[0]),
       rotated_query_(convert_to_fixed_point(rotated_query)),
       effort_(effort),
+      distance_ratio_(std::pow(std::min(effort, 1.0F), kLowEffortExponent)),
       rule_(settings.rule.last_hit.value()),
       is_proof_(settings.is_proof),
       filter_(filter),
@@ -74,8 +77,9 @@ float CodeScanner::get_ball_score() const {
   // The calibration assumes that a hit leads the bound, but a row may just reach min_score.
   constexpr float kMinScoreDistanceRatio = 1.1F;
   const float bound = pool_.get_admission_bound();
-  return !is_proof_ && pool_.is_bounded_by_min_score() ? 1 - kMinScoreDistanceRatio * (1 - bound)
-                                                       : bound;
+  if (is_proof_) return bound;
+  return 1 -
+         (pool_.is_bounded_by_min_score() ? kMinScoreDistanceRatio : distance_ratio_) * (1 - bound);
 }
 
 float CodeScanner::find_node_factor(const ResidentSections& resident, const Vector& rotated_query,

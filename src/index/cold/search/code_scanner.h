@@ -128,6 +128,7 @@ class CodeScanner {
   const Codebook& codebook_;
   const simd::FixedPointVector rotated_query_;
   const float effort_;
+  const float distance_ratio_;  // Shrinks the squared distance of the ball at a low effort.
   const cells::HitRule& rule_;
   const bool is_proof_;
   const SegmentFilter& filter_;

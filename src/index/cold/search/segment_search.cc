@@ -31,8 +31,8 @@ ScanSettings choose_settings(const SearchQuery& query, const SearchTarget& targe
     return {{.last_hit = cells::kExactRule}, /*is_proof=*/true};
   cells::HitRule rule = seeks_only_first_hit(query.goal) ? get_first_hit_rule(target)
                                                          : file.header.calibration.rules.last_hit;
-  // Reads cost more than the scan, so a low effort mostly saves reads.
-  const float effort = query.effort < 1 ? std::pow(query.effort, 0.25F) : query.effort;
+  // A lower effort shrinks the ball instead. See CodeScanner::get_ball_score.
+  const float effort = std::max(query.effort, 1.0F);
   for (cells::StageFactors* factors : {&rule.near_factors, &rule.far_factors}) {
     for (float& factor : *factors) factor = std::min(factor * effort, 1.0F);
   }
