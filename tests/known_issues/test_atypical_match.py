@@ -6,8 +6,8 @@ from bench.recall.corpus import Corpus, normalize_vectors
 from bench.recall.shapes import sample_directions
 from bench.recall.suite import import_rows, wait_until_indexed
 from tests.harness.images import get_hit_ids
+from tests.integration.test_later_hits_beside_a_near_match import make_photos
 from tests.known_issues.expectation import check_promise, known_issue
-from tests.known_issues.test_later_hits_beside_a_near_match import make_photos
 
 CLUSTER_COUNT = 20
 CLUSTER_ROW_COUNT = 500

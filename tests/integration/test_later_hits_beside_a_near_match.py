@@ -1,4 +1,4 @@
-"""A near match ends the wide search, which also finds later hits on other backgrounds."""
+"""A near match skips the search for the best match, and later hits must not depend on that."""
 
 import numpy as np
 
@@ -6,7 +6,6 @@ from bench.recall.corpus import Corpus, normalize_vectors
 from bench.recall.shapes import sample_directions
 from bench.recall.suite import import_rows, wait_until_indexed
 from tests.harness.images import get_hit_ids
-from tests.known_issues.expectation import BrokenPromiseError, known_issue
 
 ROW_COUNT = 200_000
 QUERY_COUNT = 400
@@ -43,7 +42,6 @@ def measure_recall(gateway, rows, queries, position):
     return found_count / (10 * len(queries))
 
 
-@known_issue(reason="only the search for the best match reaches hits that lie apart")
 def test_repost_keeps_the_recall_of_hits_on_other_backgrounds(cluster):
     random = np.random.default_rng(1)
     rows, queries = make_photos(random)
@@ -61,6 +59,4 @@ def test_repost_keeps_the_recall_of_hits_on_other_backgrounds(cluster):
         {"image_id": index, "product_id": index, "merchant_id": 1, "vector": vector}
         for index, vector in enumerate(reposts.tolist(), ROW_COUNT)
     )
-    recall = measure_recall(gateway, np.vstack([rows, reposts]), queries, position)
-    if recall < 0.95:
-        raise BrokenPromiseError(f"recall={recall:.3f} is below 0.95")
+    assert measure_recall(gateway, np.vstack([rows, reposts]), queries, position) >= 0.95
