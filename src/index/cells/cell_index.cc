@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/parallel.h"
+#include "index/cells/center_ranking.h"
 #include "index/cells/vector_math.h"
 
 namespace kestrel::cells {
@@ -41,35 +42,26 @@ void store_shared(T& target, std::type_identity_t<T> value) {
   std::atomic_ref(target).store(value, std::memory_order_release);
 }
 
-}  // namespace
-
-void CentroidShape::add_squared_radius(float squared_radius, std::size_t node_count) {
-  store_shared(mean_squared_radius,
-               mean_squared_radius + (squared_radius - mean_squared_radius) / node_count);
+Vector decode_centroid(const Centroid& centroid) {
+  Vector point;
+  std::ranges::copy(centroid.code, point.begin());
+  view_column(point) *= centroid.scale;
+  return point;
 }
 
-void CentroidTable::add_centroid(const Vector& mean) {
-  const std::size_t index = codes.size();
-  codes.push_back(encode_direction(mean));
-  shapes.push_back({.scale = view_column(mean).cwiseAbs().maxCoeff() / 127});
-  shapes[index].norm = view_column(get_centroid(index)).norm();
-}
-
-Vector CentroidTable::get_centroid(std::size_t index) const {
-  Vector centroid;
-  std::ranges::copy(codes[index], centroid.begin());
-  view_column(centroid) *= shapes[index].scale;
+Centroid encode_centroid(const Vector& mean) {
+  Centroid centroid{encode_direction(mean), view_column(mean).cwiseAbs().maxCoeff() / 127};
+  centroid.squared_norm = view_column(decode_centroid(centroid)).squaredNorm();
   return centroid;
 }
 
-void CentroidTable::compute_distances(const simd::Int16Query& query, std::size_t first,
-                                      std::size_t count, float* squared_distances) const {
-  simd::compute_cosines(query, &codes[first], kDimension, count, squared_distances);
-  for (std::size_t rank = 0; rank < count; ++rank) {
-    const float norm = shapes[first + rank].norm;
-    squared_distances[rank] = 1 + norm * (norm - 2 * squared_distances[rank]);
-  }
+// Updates the mean for a node, with which there are `node_count`.
+void add_squared_radius(Centroid& centroid, float squared_radius, std::size_t node_count) {
+  float& mean = centroid.mean_squared_radius;
+  store_racy(mean, mean + (squared_radius - mean) / node_count);
 }
+
+}  // namespace
 
 struct CellIndex::EncodedNode {
   std::uint32_t node;
@@ -159,9 +151,8 @@ void CellIndex::store_node(const EncodedNode& node, const SlotLocation& location
   lower_bound(extent.min_radii[rank], std::max(encode_radius(node.min_radius) - 1, 0));
   lower_bound(extent.min_cosines[rank],
               std::max(static_cast<int>(std::floor(node.min_cosine * 127 - 1e-3F)), -127));
-  raise_bound(cell_centroids.shapes[location.cell].max_radius,
-              decode_radius(extent.max_radii[rank]));
-  raise_bound(group_centroids.shapes[location.group].max_radius, node.max_group_radius);
+  raise_bound(cell_centroids[location.cell].max_radius, decode_radius(extent.max_radii[rank]));
+  raise_bound(group_centroids[location.group].max_radius, node.max_group_radius);
 
   if (!has_node_ranges) {
     store_shared(slot_nodes[slot], node.node);
@@ -175,7 +166,7 @@ void CellIndex::store_node(const EncodedNode& node, const SlotLocation& location
 
 Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
                              const NodeReader& read_nodes, std::size_t shell_count) {
-  const Vector group_centroid = group_centroids.get_centroid(group);
+  const Vector group_centroid = decode_centroid(group_centroids[group]);
   std::vector<NodeShape> shapes;
   std::vector<EncodedNode> nodes;
   std::size_t group_node_count = 0;
@@ -183,7 +174,7 @@ Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
     const graph::Cluster& members = layout.cells[rank].nodes;
     if (members.empty()) continue;
     const std::uint32_t cell = groups[group].first_cell + rank;
-    const Vector cell_centroid = cell_centroids.get_centroid(cell);
+    const Vector cell_centroid = decode_centroid(cell_centroids[cell]);
     shapes.resize(std::max(shapes.size(), members.size()));
     RETURN_IF_ERROR(read_nodes(members, std::span(shapes).first(members.size())));
     nodes.clear();
@@ -192,9 +183,9 @@ Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
     std::size_t cell_node_count = 0;
     for (const EncodedNode& node : nodes) {
       if (node.max_radius < node.min_radius) continue;  // It has no photos.
-      cell_centroids.shapes[cell].add_squared_radius(node.mean_squared_radius, ++cell_node_count);
-      group_centroids.shapes[group].add_squared_radius(node.mean_squared_group_radius,
-                                                       ++group_node_count);
+      add_squared_radius(cell_centroids[cell], node.mean_squared_radius, ++cell_node_count);
+      add_squared_radius(group_centroids[group], node.mean_squared_group_radius,
+                         ++group_node_count);
     }
     if (shell_count > 0) {
       std::ranges::stable_sort(nodes, std::greater(), &EncodedNode::max_radius);
@@ -224,16 +215,18 @@ CellIndex::CellIndex(const CellCounts& counts, const CellOptions& options)
       base_cell_rank(options.base_cell_rank),
       groups(counts.group_count),
       group_centroids(counts.group_count),
-      cell_centroids(counts.cell_count),
-      extents(counts.extent_count + count_spare_tiles(counts, options)),
-      tiles(counts.tile_count + count_spare_tiles(counts, options)),
-      slot_nodes(has_node_ranges ? 0 : tiles.capacity() * kTileSize),
+      cell_centroids(counts.cell_count, counts.cell_count),
+      extents(counts.extent_count + count_spare_tiles(counts, options), counts.extent_count),
+      tiles(counts.tile_count + count_spare_tiles(counts, options), counts.tile_count),
+      slot_nodes(has_node_ranges ? 0 : tiles.capacity() * kTileSize,
+                 has_node_ranges ? 0 : counts.tile_count * kTileSize),
       node_ranges(has_node_ranges ? counts.cell_count : 0),
-      slot_owners(has_owners ? tiles.capacity() * kTileSize : 0) {}
+      slot_owners(has_owners ? tiles.capacity() * kTileSize : 0,
+                  has_owners ? counts.tile_count * kTileSize : 0) {}
 
 CellCounts CellIndex::get_counts() const {
   const auto get_size = [](const auto& array) { return static_cast<std::uint32_t>(array.size()); };
-  return {get_size(groups), get_size(cell_centroids.codes), get_size(extents), get_size(tiles)};
+  return {get_size(groups), get_size(cell_centroids), get_size(extents), get_size(tiles)};
 }
 
 Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout> layout,
@@ -260,7 +253,7 @@ Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout>
     Column sum = Column::Zero();
     std::size_t node_count = 0;
     for (const CellLayout& cell : group.cells) {
-      index->cell_centroids.add_centroid(cell.centroid);
+      index->cell_centroids.push_back(encode_centroid(cell.centroid));
       sum += view_column(cell.centroid) * cell.nodes.size();
       node_count += cell.nodes.size();
       if (options.has_node_ranges) {
@@ -273,8 +266,8 @@ Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout>
       for (std::size_t begin = kMaxExtentSize; begin < cell.nodes.size(); begin += kMaxExtentSize)
         extent = index->add_extent(cell.nodes.size() - begin, index->extents[extent]);
     }
-    index->group_centroids.add_centroid(
-        convert_to_vector(sum / std::max<std::size_t>(node_count, 1)));
+    index->group_centroids.push_back(
+        encode_centroid(convert_to_vector(sum / std::max<std::size_t>(node_count, 1))));
   }
   std::vector<Status> statuses(layout.size());
   run_in_parallel(options.thread_count, layout.size(), 1, [&](auto group, auto, auto) {
@@ -287,14 +280,18 @@ Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout>
 
 Status CellIndex::finish_load(std::size_t node_limit) {
   const CellCounts counts = get_counts();
-  bool is_valid = group_centroids.codes.size() == counts.group_count &&
-                  group_centroids.shapes.size() == counts.group_count &&
-                  cell_centroids.shapes.size() == counts.cell_count &&
-                  counts.extent_count >= counts.cell_count &&
-                  slot_nodes.size() == (has_node_ranges ? 0 : get_slot_count()) &&
-                  node_ranges.size() == (has_node_ranges ? counts.cell_count : 0) &&
-                  slot_owners.size() == (has_owners ? get_slot_count() : 0) &&
-                  counts.group_count > 0;
+  bool is_valid =
+      group_centroids.size() == counts.group_count && counts.extent_count >= counts.cell_count &&
+      slot_nodes.size() == (has_node_ranges ? 0 : get_slot_count()) &&
+      node_ranges.size() == (has_node_ranges ? counts.cell_count : 0) &&
+      slot_owners.size() == (has_owners ? get_slot_count() : 0) && counts.group_count > 0;
+  for (const auto* centroids : {&group_centroids, &cell_centroids}) {
+    for (const Centroid& centroid : centroids->get_span()) {
+      for (const float value : {centroid.scale, centroid.squared_norm, centroid.max_radius,
+                                centroid.mean_squared_radius})
+        is_valid &= value >= 0 && value < 100;
+    }
+  }
   std::size_t cell_count = 0;
   for (const Group& group : groups.get_span()) {
     is_valid &= group.first_cell == cell_count && group.cell_count > 0 && group.holds_outliers <= 1;
@@ -326,27 +323,18 @@ Status CellIndex::finish_load(std::size_t node_limit) {
 
 std::vector<SlotLocation> CellIndex::find_near_cells(const Vector& vector,
                                                      std::size_t cell_count) const {
-  constexpr std::size_t kSearchedGroupCount = 8;
-  const simd::Int16Query query = simd::widen_to_query(encode_direction(vector));
-  std::vector<float> distances(groups.size());
-  group_centroids.compute_distances(query, 0, groups.size(), distances.data());
-  graph::Cluster near_groups = graph::make_full_cluster(groups.size());
-  const std::size_t searched_count = std::min(kSearchedGroupCount, groups.size());
-  std::ranges::partial_sort(near_groups, near_groups.begin() + searched_count, {},
-                            [&](std::uint32_t group) { return distances[group]; });
-  std::vector<std::tuple<float, std::uint32_t, std::uint32_t>> cells;
-  for (const std::uint32_t group : std::span(near_groups).first(searched_count)) {
-    distances.resize(groups[group].cell_count);
-    cell_centroids.compute_distances(query, groups[group].first_cell, distances.size(),
-                                     distances.data());
-    for (std::uint32_t rank = 0; rank < distances.size(); ++rank)
-      cells.emplace_back(distances[rank], group, groups[group].first_cell + rank);
-  }
+  const CenterRanking ranking(*this, vector);
+  KESTREL_CHECK(!ranking.near_cells.empty(), "all groups hold outliers");
+  std::vector<RankedCenter> cells = ranking.near_cells;
   cell_count = std::min(cell_count, cells.size());
-  std::ranges::partial_sort(cells, cells.begin() + cell_count);
+  std::ranges::partial_sort(cells, cells.begin() + cell_count, {}, &RankedCenter::squared_distance);
   std::vector<SlotLocation> locations;
-  for (const auto& [distance, group, cell] : std::span(cells).first(cell_count))
-    locations.push_back({group, cell, cell});
+  for (const auto [distance, cell] : std::span(cells).first(cell_count)) {
+    const auto group =
+        std::ranges::upper_bound(groups.get_span(), cell, {}, &Group::first_cell) - 1;
+    locations.push_back(
+        {static_cast<std::uint32_t>(group - groups.get_span().begin()), cell, cell});
+  }
   return locations;
 }
 
@@ -379,12 +367,13 @@ std::uint32_t CellIndex::append_node(std::uint32_t node, const NodeShape& shape)
     location.extent = add_extent(cell_node_count / kGrowthDivisor, extents[location.extent]);
     location.slot = extents[location.extent].first_tile * kTileSize;
   }
-  const EncodedNode encoded = encode_node(node, shape, cell_centroids.get_centroid(location.cell),
-                                          group_centroids.get_centroid(location.group));
-  cell_centroids.shapes[location.cell].add_squared_radius(encoded.mean_squared_radius,
-                                                          cell_node_count + 1);
-  group_centroids.shapes[location.group].add_squared_radius(
-      encoded.mean_squared_group_radius, (cell_node_count + 1) * groups[location.group].cell_count);
+  const EncodedNode encoded =
+      encode_node(node, shape, decode_centroid(cell_centroids[location.cell]),
+                  decode_centroid(group_centroids[location.group]));
+  add_squared_radius(cell_centroids[location.cell], encoded.mean_squared_radius,
+                     cell_node_count + 1);
+  add_squared_radius(group_centroids[location.group], encoded.mean_squared_group_radius,
+                     (cell_node_count + 1) * groups[location.group].cell_count);
   store_node(encoded, location);
   ++node_count_;
   ++appended_count_;
@@ -402,8 +391,8 @@ void CellIndex::widen_node(std::uint32_t node, const NodeShape& shape) {
   KESTREL_CHECK(location.has_value(), "node={} has no slot", node);
   NodeShape stored_shape = shape;
   stored_shape.signs = get_signs(location->slot);
-  store_node(encode_node(node, stored_shape, cell_centroids.get_centroid(location->cell),
-                         group_centroids.get_centroid(location->group)),
+  store_node(encode_node(node, stored_shape, decode_centroid(cell_centroids[location->cell]),
+                         decode_centroid(group_centroids[location->group])),
              *location);
 }
 

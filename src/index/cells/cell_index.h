@@ -11,8 +11,10 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "index/cells/cell_layout.h"
+#include "index/cells/stop_rule.h"
 #include "index/cells/tile_kernels.h"
 #include "index/simd/growing_array.h"
 
@@ -50,31 +52,6 @@ struct CellOptions {
   // Reserves address space for this many calls of append_node.
   std::size_t max_appended_count = 0;
   std::size_t thread_count = 1;
-};
-
-struct CentroidShape {
-  // Updates the mean for a node, with which there are `node_count`.
-  void add_squared_radius(float squared_radius, std::size_t node_count);
-
-  float scale;  // The centroid is this multiple of its code.
-  float norm;
-  // Of the photos around it. The mean is an estimate once nodes are appended or removed.
-  float max_radius;
-  float mean_squared_radius;
-};
-
-class CentroidTable {
- public:
-  explicit CentroidTable(std::size_t capacity) : codes(capacity), shapes(capacity) {}
-
-  void add_centroid(const Vector& mean);
-  Vector get_centroid(std::size_t index) const;
-  // Writes the squared distances of `query` and the centroids [first, first + count).
-  void compute_distances(const simd::Int16Query& query, std::size_t first, std::size_t count,
-                         float* squared_distances) const;
-
-  simd::GrowingArray<simd::Int8Vector> codes;
-  simd::GrowingArray<CentroidShape> shapes;
 };
 
 struct Group {
@@ -121,8 +98,8 @@ class CellIndex {
   template <typename Visit>
   void visit_arrays(const Visit& visit) {
     const auto visit_each = [&](auto&... arrays) { (visit(arrays), ...); };
-    visit_each(groups, group_centroids.codes, group_centroids.shapes, cell_centroids.codes,
-               cell_centroids.shapes, extents, tiles, slot_nodes, node_ranges, slot_owners);
+    visit_each(groups, group_centroids, cell_centroids, extents, tiles, slot_nodes, node_ranges,
+               slot_owners);
   }
   // Returns kDataLoss unless the arrays agree with each other, and all nodes are below
   // `node_limit`.
@@ -166,11 +143,6 @@ class CellIndex {
   }
   // Returns the location of each of `nodes`, if it has one. It reads every slot.
   std::vector<std::optional<SlotLocation>> locate_nodes(std::span<const std::uint32_t> nodes) const;
-  // Borrows `query`.
-  CellOffset get_offset(const Vector& query, std::uint32_t cell, float squared_distance) const {
-    return {query.data(), cell_centroids.codes[cell].data(), cell_centroids.shapes[cell].scale,
-            squared_distance};
-  }
 
   template <typename T>
   static T load_shared(const T& value) {
@@ -182,8 +154,8 @@ class CellIndex {
   const std::size_t near_group_count;
   const std::size_t base_cell_rank;
   simd::GrowingArray<Group> groups;
-  CentroidTable group_centroids;
-  CentroidTable cell_centroids;
+  simd::GrowingArray<Centroid> group_centroids;
+  simd::GrowingArray<Centroid> cell_centroids;
   // Extent i is the first one of cell i. The later extents follow those of all cells.
   simd::GrowingArray<Extent> extents;
   simd::GrowingArray<SignTile> tiles;

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "index/cells/stop_rule.h"
 #include "index/cells/tile_kernels.h"
 #include "index/common/work_budget.h"
 

@@ -1,13 +1,16 @@
-// The code stage of one search of a cell index: scans queued cells, and passes their candidates to
+// The code stage of one search of a cell index: scans cells, and passes their candidates to
 // the scorer. Each step prefetches for the next, so a batch of cells overlaps its cache misses.
 // Not thread-safe.
 #pragma once
 
 #include "index/cells/center_ranking.h"
 #include "index/cells/node_scorer.h"
-#include "index/cells/prefetch.h"
 
 namespace kestrel::cells {
+
+// Borrows `index` and `query`.
+ExtentScan make_extent_scan(const CellIndex& index, const Vector& query, const Balls& balls,
+                            float base_distance);
 
 class CellScanner {
  public:
@@ -15,16 +18,9 @@ class CellScanner {
   CellScanner(const CellIndex& data, const CellQuery& query, NodeScorer& scorer,
               ScanStatistics& statistics);
 
-  // With an infinite `base_distance`, the cell counts for every ball.
-  void queue_cell(RankedCenter cell, float base_distance) {
-    if (!scorer_.accept_cell(cell.index)) return;
-    prefetch_line(&data_.extents[cell.index]);
-    queue_.push_back({cell, cell.index, base_distance});
-  }
-  // Batches start small, because the first cells shrink the balls the most.
-  bool is_batch_full() const { return queue_.size() >= batch_size_; }
-  // Scans the queued cells. The scorer's balls may shrink.
-  Status scan_batch();
+  // Scans `cells` in batches. The scorer's balls may shrink after each. With an infinite
+  // `base_distance`, only radii exclude a cell.
+  Status scan_cells(std::span<const RankedCenter> cells, float base_distance);
 
   // With so few nodes, the balls reach so many cells that reading the whole column is faster.
   static bool prefers_column_scan(const NodeFilter& filter) {
@@ -38,16 +34,9 @@ class CellScanner {
     return !filter.visible_owners.empty() || filter.slot_filter != nullptr;
   }
 
-  struct QueuedExtent {
-    RankedCenter cell;
-    std::uint32_t extent;
-    float base_distance;
-  };
-
-  // Lists the tiles of the extent that the test selects, and queues the extent that follows it.
-  void prepare_extent(QueuedExtent queued, SignTest& test);
-  void scan_tiles(std::uint32_t cell, std::uint32_t first_tile, const SignTest& test);
-  Status score_matches();
+  // Clears the bits of the slots that fail.
+  void filter_owners(std::span<TileMatches> matches);
+  Status score_matches(std::span<TileMatches> matches);
   // Charges the work since the last call.
   Status charge_work();
 
@@ -61,15 +50,10 @@ class CellScanner {
   // A selective filter rejects more nodes than their codes would, for fewer bytes.
   bool skips_codes_;
   alignas(64) Vector query_;
+  // Batches start small, because the first cells shrink the balls the most.
   std::size_t batch_size_ = 2;
   std::vector<QueuedExtent> queue_;
-  // The tiles that this batch scans, in order. The first `listed_count_` elements are valid, and
-  // the later ones are the indexes of any tiles.
-  std::vector<std::uint32_t> listed_tiles_;
-  std::size_t listed_count_ = 0;
-  std::size_t scanned_count_ = 0;
   std::vector<TileMatches> matches_;
-  std::size_t match_count_ = 0;
   std::vector<std::uint32_t> nodes_;
   std::vector<std::uint32_t> slots_;
   std::vector<std::uint32_t> cells_;

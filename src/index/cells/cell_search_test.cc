@@ -261,6 +261,7 @@ TEST(CellSearchTest, LoadRejectsInconsistentArrays) {
       [](CellIndex& copy) { ++copy.groups[1].cell_count; },
       [](CellIndex& copy) { copy.extents[2].next_extent = 2; },
       [](CellIndex& copy) { copy.extents[2].first_tile = copy.tiles.size(); },
+      [](CellIndex& copy) { copy.cell_centroids[1].max_radius = NAN; },
       [](CellIndex& copy) { copy.slot_owners.resize(5); }};
   for (const auto& damage : damages)
     EXPECT_EQ(reload_index(*index, damage).status().code(), StatusCode::kDataLoss);

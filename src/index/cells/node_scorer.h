@@ -32,7 +32,8 @@ class NodeScorer {
   // set_scores when a hit improves. It may defer nodes until the scan has returned. An error ends
   // the scan.
   virtual Status score_nodes(const NodeBatch& batch) = 0;
-  // Called once for each cell that the cell stage admits. False skips its nodes.
+  // Called once for each cell that the cell stage admits. False skips its nodes, which the
+  // scorer may have scored in its own way.
   virtual bool accept_cell(std::uint32_t /*cell*/) { return true; }
 
   const Balls& get_balls() const { return balls_; }

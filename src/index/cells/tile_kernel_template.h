@@ -1,6 +1,7 @@
 // The tile kernels, written once for every instruction set. The compiler vectorizes the loops over
 // axes and tiles. `Isa` has internal linkage and provides:
-//   collect_signs(values)          the sign bits of 16 floats
+//   collect_signs(values)                  the sign bits of 16 floats
+//   multiply_codes(query, codes, products) the dot products of four codes
 //   SignMatcher(test), with match_tile(tile, max_sum), which returns the mask of a tile
 #pragma once
 
@@ -9,25 +10,82 @@
 
 namespace kestrel::cells {
 
+// A node passes if the sum of the weights of the axes on which its signs differ from `signs` is at
+// most its tile's limit. The sum over the axes of byte rows j and j + 4 saturates at 255.
+struct alignas(64) SignTest {
+  std::uint8_t weights[kDimension];  // At most 63.
+  std::int16_t max_sums[kMaxExtentTileCount];
+  std::uint64_t signs;
+  // Of the tiles to test. The ranks are relative to `first_tile`.
+  std::uint32_t first_tile;
+  std::uint32_t begin_rank;
+  std::uint32_t end_rank;
+};
+
 template <typename Isa>
 class TileKernelTemplate {
  public:
-  static constexpr TileKernels make_kernels() { return {prepare_test, scan_signs}; }
+  static constexpr TileKernels make_kernels() { return {select_centers, scan_extents}; }
 
  private:
   static float select_min(float left, float right) { return left < right ? left : right; }
   static float select_max(float left, float right) { return left > right ? left : right; }
   static float compute_root(float value) { return __builtin_sqrtf(select_max(value, 0)); }
 
+  static std::size_t select_centers(const simd::Int16Query& query, const Centroid* centroids,
+                                    const std::uint32_t* indexes, std::size_t count,
+                                    const CenterLimits& center_limits, RankedCenter* centers) {
+    constexpr std::size_t kBlockSize = 4;
+    constexpr std::size_t kLookahead = kListPadding - kBlockSize;
+    const auto prefetch_centroid = [&](std::size_t rank) __attribute__((always_inline)) {
+      prefetch_line(&centroids[indexes[rank]]);
+      prefetch_line(&centroids[indexes[rank]].mean_squared_radius);
+    };
+    for (std::size_t rank = 0; rank < kLookahead; ++rank) prefetch_centroid(rank);
+    const CenterLimits limits = center_limits;
+    const float query_scale = 2 * query.inverse_norm;
+    RankedCenter* end = centers;
+    const auto select_block = [&](const std::uint32_t* block, std::size_t size)
+        __attribute__((always_inline)) {
+      const std::int8_t* codes[kBlockSize];
+#pragma GCC unroll 4
+      for (std::size_t rank = 0; rank < kBlockSize; ++rank)
+        codes[rank] =
+            reinterpret_cast<const std::int8_t*>(&centroids[block[rank < size ? rank : 0]]);
+      alignas(16) float products[kBlockSize];
+      Isa::multiply_codes(reinterpret_cast<const std::int16_t*>(&query.components), codes,
+                          products);
+#pragma GCC unroll 4
+      for (std::size_t rank = 0; rank < size; ++rank) {
+        const Centroid& centroid = *reinterpret_cast<const Centroid*>(codes[rank]);
+        const float distance =
+            1 + centroid.squared_norm - query_scale * centroid.scale * products[rank];
+        *end = {distance, block[rank]};
+        end += static_cast<std::size_t>(limits.admits_center(distance, centroid));
+      }
+    };
+    std::size_t begin = 0;
+    for (; begin + kBlockSize <= count; begin += kBlockSize) {
+#pragma GCC unroll 4
+      for (std::size_t rank = 0; rank < kBlockSize; ++rank)
+        prefetch_centroid(begin + rank + kLookahead);
+      select_block(indexes + begin, kBlockSize);
+    }
+    if (begin < count) select_block(indexes + begin, count - begin);
+    return end - centers;
+  }
+
   // Returns an upper bound for the sum of the unrounded weights. Rounding a weight down lowers the
   // sums, so it never rejects a node.
-  static float prepare_weights(const CellOffset& offset, float weight_scale, SignTest& test) {
+  [[gnu::always_inline]] static float prepare_weights(const float* query, const Centroid& centroid,
+                                                      float weight_scale, SignTest& test) {
     constexpr int kFractionBits = 8;
+    const auto* code = reinterpret_cast<const std::int8_t*>(&centroid);
     alignas(64) float components[kDimension];
     std::int32_t weights[kDimension];
     std::int32_t sum = kDimension;
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      components[axis] = offset.query[axis] - offset.scale * offset.code[axis];
+      components[axis] = query[axis] - centroid.scale * code[axis];
       const auto weight = static_cast<std::int32_t>(__builtin_fabsf(components[axis]) *
                                                     (weight_scale * (1 << kFractionBits)));
       sum += weight;
@@ -41,12 +99,16 @@ class TileKernelTemplate {
     return static_cast<float>(sum) / (1 << kFractionBits);
   }
 
-  static void prepare_test(const CellOffset& offset, const Extent& extent, std::size_t tile_count,
-                           const Ball* balls, std::size_t ball_count, SignTest& test) {
+  // Returns the mask of the tiles whose radius reaches a ball. No slot of the others passes.
+  [[gnu::always_inline]] static std::uint32_t prepare_test(const ExtentScan& scan,
+                                                           QueuedExtent queued, SignTest& test) {
+    const Extent& extent = scan.extents[queued.extent];
+    const Centroid& centroid = scan.centroids[queued.cell.index];
+    const std::uint32_t node_count = __atomic_load_n(&extent.node_count, __ATOMIC_ACQUIRE);
     constexpr std::size_t kCount = kMaxExtentTileCount;
     // The root mean square of the weights is 16.
     constexpr float kWeightNorm = 128;
-    const float squared_distance = select_max(offset.squared_distance, 1e-6F);
+    const float squared_distance = select_max(queued.cell.squared_distance, 1e-6F);
     const float distance = compute_root(squared_distance);
 
     // Loops over mixed element sizes would be vectorized at a quarter of the width.
@@ -69,9 +131,14 @@ class TileKernelTemplate {
       sines[tile] = compute_root(1 - cosines[tile] * cosines[tile]);
       projections[tile] = 0;
     }
-    for (std::size_t rank = 0; rank < ball_count; ++rank) {
-      const Ball& ball = balls[rank];
-      const float squared_tangent = squared_distance - ball.distance * ball.distance;
+    for (std::size_t rank = 0; rank < scan.ball_count; ++rank) {
+      const ScanBall& ball = scan.balls[rank];
+      const float ball_distance = ball.cell_limits.distance;
+      // No radius reaches a ball whose gap excludes the cell.
+      const float min_radius =
+          distance - ball_distance +
+          (ball.cell_limits.admits_gap(queued.cell.squared_distance, centroid) ? 0 : 8);
+      const float squared_tangent = squared_distance - ball_distance * ball_distance;
       const float tangent = compute_root(squared_tangent);
 #pragma GCC unroll 1
       for (std::size_t tile = 0; tile < kCount; ++tile) {
@@ -79,17 +146,19 @@ class TileKernelTemplate {
         const float radius = select_min(select_max(tangent, min_radii[tile]), max_radii[tile]);
         const float along = (squared_tangent + radius * radius) / (2 * radius);
         const float across = compute_root(squared_distance - along * along);
-        float projection = along * cosines[tile] - ball.factors[kCodeStage] * across * sines[tile];
+        float projection = along * cosines[tile] - ball.code_factor * across * sines[tile];
         projection = along <= -distance * cosines[tile] ? -2 * distance : projection;
-        projection = distance <= ball.distance + max_radii[tile] ? projection - kNoProjection : 0;
+        projection = min_radius <= max_radii[tile] ? projection - kNoProjection : 0;
         projections[tile] = select_min(projections[tile], projection);
       }
     }
-    test.tile_mask = Isa::collect_signs(projections) & ((1U << tile_count) - 1);
+    const std::uint32_t tile_mask =
+        Isa::collect_signs(projections) & ((1U << (node_count + kTileSize - 1) / kTileSize) - 1);
+    if (scan.skips_codes) return tile_mask;
 
     // 8 times a projection is the sum of all weights, less twice those of the differing signs.
     const float weight_scale = kWeightNorm / distance;
-    const float half_sum = prepare_weights(offset, weight_scale, test) / 2 + 1;
+    const float half_sum = prepare_weights(scan.query, centroid, weight_scale, test) / 2 + 1;
     std::int32_t max_sums[kCount];
 #pragma GCC unroll 1
     for (std::size_t tile = 0; tile < kCount; ++tile) {
@@ -97,32 +166,84 @@ class TileKernelTemplate {
       max_sums[tile] = static_cast<std::int32_t>(select_min(select_max(max_sum, -1), 1024));
     }
     for (std::size_t tile = 0; tile < kCount; ++tile) test.max_sums[tile] = max_sums[tile];
+    return tile_mask;
   }
 
-  template <typename MatchTile>
-  [[gnu::always_inline]] static TileMatches* scan_tiles(std::uint32_t tile_mask,
-                                                        std::uint32_t first_tile,
-                                                        TileMatches* matches,
-                                                        MatchTile match_tile) {
-    for (; tile_mask != 0; tile_mask &= tile_mask - 1) {
-      const std::uint32_t rank = __builtin_ctz(tile_mask);
-      const std::uint32_t slot_mask = match_tile(first_tile + rank, rank);
-      *matches = {first_tile + rank, slot_mask};
-      matches += slot_mask != 0 ? 1 : 0;
+  [[gnu::always_inline]] static void prefetch_tile(const SignTile& tile) {
+    prefetch_line(tile.bytes[0]);
+    prefetch_line(tile.bytes[4]);
+  }
+
+  // A pipeline of three steps: it prefetches an extent, prepares its test and lists its tiles, and
+  // tests them. No branch depends on the arithmetic of a test that is still being prepared.
+  static ScanProgress scan_extents(const ExtentScan& extent_scan, QueuedExtent* queue,
+                                   std::size_t queue_size, TileMatches* matches) {
+    constexpr std::size_t kExtentLookahead = 6;
+    constexpr std::size_t kTestCount = 8;
+    constexpr std::size_t kTileLookahead = 40;
+    static_assert(kMaxMatchCount + (kTestCount + 1) * kMaxExtentTileCount <= kMatchCapacity);
+    const ExtentScan scan = extent_scan;
+    SignTest tests[kTestCount];
+    std::uint32_t listed_tiles[(kMaxScannedExtentCount + 1) * kMaxExtentTileCount];
+    std::size_t listed_count = 0;
+    std::size_t prefetched_count = 0;
+    std::size_t tile_count = 0;
+    std::size_t prepared_count = 0;
+    TileMatches* end = matches;
+    const auto prefetch_extent = [&](QueuedExtent queued) __attribute__((always_inline)) {
+      __builtin_prefetch(&scan.extents[queued.extent]);
+      __builtin_prefetch(&scan.centroids[queued.cell.index]);
+      __builtin_prefetch(&scan.centroids[queued.cell.index].mean_squared_radius);
+    };
+    for (std::size_t rank = 0; rank < kExtentLookahead; ++rank) prefetch_extent(queue[rank]);
+    for (std::size_t rank = 0;; ++rank) {
+      for (; prepared_count < rank + kTestCount && prepared_count < queue_size &&
+             prepared_count < kMaxScannedExtentCount && end < matches + kMaxMatchCount;
+           ++prepared_count) {
+        prefetch_extent(queue[prepared_count + kExtentLookahead]);
+        const QueuedExtent queued = queue[prepared_count];
+        const Extent& extent = scan.extents[queued.extent];
+        const std::uint32_t next_extent = __atomic_load_n(&extent.next_extent, __ATOMIC_ACQUIRE);
+        queue[queue_size] = {queued.cell, next_extent};
+        queue_size += static_cast<std::size_t>(next_extent != 0);
+        SignTest& test = tests[prepared_count % kTestCount];
+        const std::uint32_t tile_mask = prepare_test(scan, queued, test);
+        test.first_tile = extent.first_tile;
+        test.end_rank = 31 - __builtin_clz(2 * tile_mask + 1);
+        test.begin_rank = __builtin_ctz(tile_mask | 1U << test.end_rank);
+        if (scan.skips_codes) continue;
+        const std::uint32_t first_listed = test.first_tile + test.begin_rank;
+        for (std::uint32_t tile = 0; tile < kMaxExtentTileCount; ++tile)
+          listed_tiles[listed_count + tile] = first_listed + tile;
+        listed_count += test.end_rank - test.begin_rank;
+        for (; prefetched_count < tile_count + kTileLookahead && prefetched_count < listed_count;
+             ++prefetched_count)
+          prefetch_tile(scan.tiles[listed_tiles[prefetched_count]]);
+      }
+      if (rank == prepared_count) break;
+      const SignTest& test = tests[rank % kTestCount];
+      const std::uint32_t cell = queue[rank].cell.index;
+      const std::uint32_t first_tile = test.first_tile;
+      const std::uint32_t end_rank = test.end_rank;
+      tile_count += end_rank - test.begin_rank;
+      if (scan.skips_codes) {
+        for (std::uint32_t tile = test.begin_rank; tile < end_rank; ++tile)
+          *end++ = {first_tile + tile, (1U << kTileSize) - 1, cell};
+        continue;
+      }
+      // Spreading the prefetches over the tiles lets the misses overlap the arithmetic.
+      const typename Isa::SignMatcher matcher(test);
+      for (std::uint32_t tile = test.begin_rank; tile < end_rank; ++tile) {
+        const bool has_later_tile = prefetched_count < listed_count;
+        prefetched_count += static_cast<std::size_t>(has_later_tile);
+        prefetch_tile(scan.tiles[listed_tiles[prefetched_count - 1]]);
+        const std::uint32_t slot_mask =
+            matcher.match_tile(scan.tiles[first_tile + tile], test.max_sums[tile]);
+        *end = {first_tile + tile, slot_mask, cell};
+        end += static_cast<std::size_t>(slot_mask != 0);
+      }
     }
-    return matches;
-  }
-
-  static TileMatches* scan_signs(const SignTest& test, const SignTile* tiles,
-                                 std::uint32_t first_tile, const std::uint32_t* later_tiles,
-                                 TileMatches* matches) {
-    const typename Isa::SignMatcher matcher(test);
-    return scan_tiles(test.tile_mask, first_tile, matches, [&](std::size_t tile, std::size_t rank) {
-      const SignTile& later_tile = tiles[*later_tiles++];
-      prefetch_line(later_tile.bytes[0]);
-      prefetch_line(later_tile.bytes[4]);
-      return matcher.match_tile(tiles[tile], test.max_sums[rank]);
-    });
+    return {prepared_count, queue_size, tile_count, static_cast<std::size_t>(end - matches)};
   }
 };
 

@@ -1,5 +1,5 @@
-// The sign codes of a cell, and the kernels that scan them. Every function is thread-safe and gives
-// identical results for every instruction set.
+// The centroids and sign codes of cells, and the kernels that scan them. Every function is
+// thread-safe and gives identical results for every instruction set.
 //
 // A node's code is the sign of each component of its offset from the cell's centroid. Seen from the
 // centroid, the node's photos lie in a cone around that sign vector, between two radii. The 16
@@ -14,7 +14,6 @@
 #include <bit>
 #include <cstdint>
 
-#include "index/cells/stop_rule.h"
 #include "index/simd/quantization.h"
 
 namespace kestrel::cells {
@@ -44,40 +43,91 @@ struct alignas(64) Extent {
 };
 static_assert(sizeof(Extent) == 64);
 
-// A cell's centroid is `scale` times `code`.
-struct CellOffset {
-  const float* query;
-  const std::int8_t* code;
+// A cell's or a group's center, which is `scale` times `code`.
+struct Centroid {
+  simd::Int8Vector code;
   float scale;
-  float squared_distance;  // Between the query and the centroid.
+  float squared_norm;
+  // Of the photos around it. The mean is an estimate once nodes are appended or removed.
+  float max_radius;
+  float mean_squared_radius;
 };
 
-// A node passes if the sum of the weights of the axes on which its signs differ from `signs` is at
-// most its tile's limit. The sum over the axes of byte rows j and j + 4 saturates at 255.
-struct alignas(64) SignTest {
-  std::uint8_t weights[kDimension];  // At most 63.
-  std::int16_t max_sums[kMaxExtentTileCount];
-  std::uint64_t signs;
-  std::uint32_t tile_mask;  // The tiles whose radius reaches a ball.
+struct RankedCenter {
+  float squared_distance;  // From the query.
+  std::uint32_t index;
+};
+
+// Admits a centroid if its radius reaches within `distance` of the query, and if its squared
+// distance is at most `limit`, or exceeds its mean squared radius by at most `max_excess`.
+struct CenterLimits {
+  [[gnu::always_inline]] bool admits_gap(float squared_distance, const Centroid& centroid) const {
+    return (squared_distance <= limit) |
+           (squared_distance <= centroid.mean_squared_radius + max_excess);
+  }
+  [[gnu::always_inline]] bool admits_center(float squared_distance,
+                                            const Centroid& centroid) const {
+    const float reach = distance + centroid.max_radius;
+    return admits_gap(squared_distance, centroid) & (squared_distance <= reach * reach);
+  }
+
+  float distance;
+  float limit;
+  float max_excess;
+};
+
+struct ScanBall {
+  CenterLimits cell_limits;
+  float code_factor;
+};
+
+struct QueuedExtent {
+  RankedCenter cell;
+  std::uint32_t extent;
 };
 
 // The slots of a tile that pass a test, with bit i for slot i.
 struct TileMatches {
   std::uint32_t tile;
   std::uint32_t slot_mask;
-  std::uint32_t cell = 0;  // The kernels leave it 0.
+  std::uint32_t cell;
+};
+
+// One scan ends after this many extents, or soon after this many tiles with a match.
+inline constexpr std::size_t kMaxScannedExtentCount = 128;
+inline constexpr std::size_t kMaxMatchCount = 512;
+inline constexpr std::size_t kMatchCapacity = kMaxMatchCount + 10 * kMaxExtentTileCount;
+// Kernels read this many elements beyond the end of a list, and only prefetch what those name.
+inline constexpr std::size_t kListPadding = 32;
+
+struct ExtentScan {
+  const float* query;
+  const Centroid* centroids;
+  const Extent* extents;
+  const SignTile* tiles;
+  ScanBall balls[2];
+  std::size_t ball_count;
+  bool skips_codes;  // Every slot matches, in each tile whose radius reaches a ball.
+};
+
+struct ScanProgress {
+  std::size_t extent_count;  // The first ones of the queue.
+  std::size_t queue_size;
+  std::size_t tile_count;
+  std::size_t match_count;
 };
 
 struct TileKernels {
-  // Considers the first `tile_count` tiles of `extent`.
-  void (*prepare_test)(const CellOffset& offset, const Extent& extent, std::size_t tile_count,
-                       const Ball* balls, std::size_t ball_count, SignTest& test);
-  // Writes one element for each tile of the mask that has a match, and returns the end. Tile i
-  // of the mask has the index first_tile + i. It may overwrite one more element.
-  // For each tile, scan_signs prefetches the next one of `later_tiles`. Spreading the prefetches
-  // lets the misses overlap the arithmetic.
-  TileMatches* (*scan_signs)(const SignTest& test, const SignTile* tiles, std::uint32_t first_tile,
-                             const std::uint32_t* later_tiles, TileMatches* matches);
+  // Writes the centroids of `indexes` that `limits` admits, in order, and returns their count.
+  // `centers` must hold count + kListPadding elements.
+  std::size_t (*select_centers)(const simd::Int16Query& query, const Centroid* centroids,
+                                const std::uint32_t* indexes, std::size_t count,
+                                const CenterLimits& limits, RankedCenter* centers);
+  // Scans the first extents of `queue`, and appends those that follow them in their cells. `queue`
+  // must have room for kMaxScannedExtentCount + kListPadding more, and `matches` for
+  // kMatchCapacity.
+  ScanProgress (*scan_extents)(const ExtentScan& scan, QueuedExtent* queue, std::size_t queue_size,
+                               TileMatches* matches);
 };
 
 extern const TileKernels kPortableTileKernels;

@@ -21,10 +21,32 @@ struct Avx2Tiles {
            _mm256_movemask_ps(_mm256_load_ps(values + 8)) << 8;
   }
 
+  [[gnu::always_inline]] static __m256i multiply_code(const std::int16_t* query,
+                                                      const std::int8_t* code) {
+    __m256i sums = _mm256_setzero_si256();
+#pragma GCC unroll 4
+    for (std::size_t axis = 0; axis < kDimension; axis += 16) {
+      const __m256i words =
+          _mm256_cvtepi8_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(code + axis)));
+      sums = _mm256_add_epi32(sums, _mm256_madd_epi16(words, load_register(query + axis)));
+    }
+    return sums;
+  }
+
+  [[gnu::always_inline]] static void multiply_codes(const std::int16_t* query,
+                                                    const std::int8_t* const* codes,
+                                                    float* products) {
+    const __m256i sums = _mm256_hadd_epi32(
+        _mm256_hadd_epi32(multiply_code(query, codes[0]), multiply_code(query, codes[1])),
+        _mm256_hadd_epi32(multiply_code(query, codes[2]), multiply_code(query, codes[3])));
+    _mm_store_ps(products, _mm_cvtepi32_ps(_mm_add_epi32(_mm256_castsi256_si128(sums),
+                                                         _mm256_extracti128_si256(sums, 1))));
+  }
+
   // A register holds two byte rows of a tile, one in each 128-bit lane.
   class SignMatcher {
    public:
-    explicit SignMatcher(const SignTest& test) {
+    [[gnu::always_inline]] explicit SignMatcher(const SignTest& test) {
 #pragma GCC unroll 4
       for (int pair = 0; pair < 4; ++pair) {
         const __m256i weights = _mm256_permute4x64_epi64(

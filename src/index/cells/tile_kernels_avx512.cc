@@ -10,10 +10,38 @@ struct Avx512Tiles {
     return _mm512_movepi32_mask(_mm512_load_si512(values));
   }
 
+  [[gnu::always_inline]] static __m512i multiply_code(const std::int16_t* query,
+                                                      const std::int8_t* code) {
+    const auto multiply_half = [&](std::size_t axis) {
+      return _mm512_madd_epi16(_mm512_cvtepi8_epi16(_mm256_loadu_epi8(code + axis)),
+                               _mm512_load_si512(query + axis));
+    };
+    return _mm512_add_epi32(multiply_half(0), multiply_half(32));
+  }
+
+  [[gnu::always_inline]] static void multiply_codes(const std::int16_t* query,
+                                                    const std::int8_t* const* codes,
+                                                    float* products) {
+    const auto multiply_pair = [&](std::size_t rank) {
+      const __m512i left = multiply_code(query, codes[rank]);
+      const __m512i right = multiply_code(query, codes[rank + 1]);
+      return _mm512_add_epi32(_mm512_unpacklo_epi32(left, right),
+                              _mm512_unpackhi_epi32(left, right));
+    };
+    const __m512i low = multiply_pair(0);
+    const __m512i high = multiply_pair(2);
+    const __m512i lanes =
+        _mm512_add_epi32(_mm512_unpacklo_epi64(low, high), _mm512_unpackhi_epi64(low, high));
+    const __m256i halves =
+        _mm256_add_epi32(_mm512_castsi512_si256(lanes), _mm512_extracti64x4_epi64(lanes, 1));
+    _mm_store_ps(products, _mm_cvtepi32_ps(_mm_add_epi32(_mm256_castsi256_si128(halves),
+                                                         _mm256_extracti128_si256(halves, 1))));
+  }
+
   // A register holds four byte rows of a tile, one in each 128-bit lane.
   class SignMatcher {
    public:
-    explicit SignMatcher(const SignTest& test) {
+    [[gnu::always_inline]] explicit SignMatcher(const SignTest& test) {
 #pragma GCC unroll 2
       for (int half = 0; half < 2; ++half) {
         const __m512i rows = _mm512_add_epi64(_mm512_setr_epi64(0, 0, 1, 1, 2, 2, 3, 3),

@@ -14,6 +14,15 @@ struct PortableTiles {
     return mask;
   }
 
+  static void multiply_codes(const std::int16_t* query, const std::int8_t* const* codes,
+                             float* products) {
+    for (std::size_t rank = 0; rank < 4; ++rank) {
+      std::int32_t sum = 0;
+      for (std::size_t axis = 0; axis < kDimension; ++axis) sum += query[axis] * codes[rank][axis];
+      products[rank] = static_cast<float>(sum);
+    }
+  }
+
   class SignMatcher {
    public:
     explicit SignMatcher(const SignTest& test) : signs_(test.signs) {

@@ -2,64 +2,93 @@
 
 #include <gmock/gmock.h>
 
-#include "index/cells/stop_rule.h"
 #include "index/cells/vector_math.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::cells {
 namespace {
 
-constexpr std::uint32_t kAllTiles = (1U << kMaxExtentTileCount) - 1;
-
-using Masks = std::array<std::uint32_t, kMaxExtentTileCount>;
-
-// `scan` writes matches to its argument, and returns their end.
-template <typename Scan>
-Masks collect_masks(Scan scan) {
-  std::array<TileMatches, kMaxExtentTileCount + 1> matches;
-  Masks masks{};
-  for (const TileMatches& match : std::span(matches.data(), scan(matches.data())))
-    masks.at(match.tile) = match.slot_mask;
-  return masks;
-}
-
 class TileKernelsTest : public testing::TestWithParam<simd::InstructionSet> {
  protected:
+  Centroid draw_centroid(float max_scale) {
+    Centroid centroid{encode_direction(draw_unit_vector(generator_)),
+                      max_scale * (generator_() % 3) / 2, 0, 0.7F, 0.2F};
+    for (const std::int8_t component : centroid.code)
+      centroid.squared_norm += std::pow(centroid.scale * component, 2.0F);
+    return centroid;
+  }
+
   const TileKernels& kernels_ = *std::array{&kPortableTileKernels, &kAvx2TileKernels,
                                             &kAvx512TileKernels}[static_cast<int>(GetParam())];
   std::mt19937_64 generator_{1};
 };
 
+TEST_P(TileKernelsTest, CenterSelectionEqualsThePortableOne) {
+  std::vector<Centroid> centroids(50);
+  std::ranges::generate(centroids, [&] { return draw_centroid(0.003F); });
+  // The largest product.
+  std::ranges::fill(centroids[0].code, -127);
+  std::vector<std::uint32_t> indexes(100 + kListPadding);
+  std::size_t admitted_count = 0;
+  for (std::size_t count = 0; count < 100; ++count) {
+    std::ranges::generate(indexes, [&] { return generator_() % centroids.size(); });
+    simd::Int16Query query = simd::quantize_query(draw_unit_vector(generator_));
+    if (count % 10 == 0) std::ranges::fill(query.components, 32'000);
+    const auto select_with = [&](const TileKernels& kernels) {
+      std::vector<RankedCenter> centers(indexes.size());
+      centers.resize(kernels.select_centers(query, centroids.data(), indexes.data(), count,
+                                            {0.6F, 1.2F, 1.1F}, centers.data()));
+      std::vector<std::pair<float, std::uint32_t>> pairs;
+      for (const RankedCenter center : centers)
+        pairs.emplace_back(center.squared_distance, center.index);
+      return pairs;
+    };
+    const auto expected = select_with(kPortableTileKernels);
+    ASSERT_EQ(select_with(kernels_), expected) << "count=" << count;
+    admitted_count += expected.size();
+  }
+  EXPECT_THAT(admitted_count, testing::AllOf(testing::Gt(1000), testing::Lt(4000)));
+}
+
 TEST_P(TileKernelsTest, SignScanEqualsThePortableOne) {
   std::size_t match_count = 0;
   for (int trial = 0; trial < 500; ++trial) {
     std::array<SignTile, kMaxExtentTileCount> tiles;
-    Extent extent{};
+    for (SignTile& tile : tiles) {
+      for (auto& row : tile.bytes) std::ranges::generate(row, std::ref(generator_));
+    }
+    Extent extent{.node_count =
+                      static_cast<std::uint32_t>(generator_() % (tiles.size() * kTileSize + 1))};
     for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
-      for (auto& row : tiles[tile].bytes) std::ranges::generate(row, std::ref(generator_));
-      extent.max_radii[tile] = 150 + generator_() % 106;
+      extent.max_radii[tile] = 128 + generator_() % 128;
       extent.min_radii[tile] = generator_() % extent.max_radii[tile];
       extent.min_cosines[tile] = 127 - generator_() % 160;
     }
     Vector query = draw_unit_vector(generator_);
     // A dominant axis saturates the weights.
     if (trial % 4 == 0) query[trial % kDimension] = 1;
-    const simd::Int8Vector code = encode_direction(draw_unit_vector(generator_));
-    const float scale = 0.001F * (trial % 3);
-    Vector centroid;
-    std::ranges::copy(code, centroid.begin());
-    const CellOffset offset{query.data(), code.data(), scale,
-                            (view_column(query) - scale * view_column(centroid)).squaredNorm()};
-    const Ball balls[] = {make_ball(0.9F, kExactRule), make_ball(0.7F, HitRule{})};
-    const std::size_t tile_count = 1 + generator_() % tiles.size();
+    const Centroid centroid = draw_centroid(0.002F);
+    Vector point;
+    std::ranges::copy(centroid.code, point.begin());
+    const float squared_distance =
+        (view_column(query) - centroid.scale * view_column(point)).squaredNorm();
+    const ExtentScan scan{query.data(),
+                          &centroid,
+                          &extent,
+                          tiles.data(),
+                          {{{0.45F, HUGE_VALF, HUGE_VALF}, 1}, {{0.77F, 1.2F, 0}, 0}},
+                          static_cast<std::size_t>(1 + trial % 2),
+                          trial % 7 == 0};
     const auto scan_with = [&](const TileKernels& kernels) {
-      SignTest test;
-      kernels.prepare_test(offset, extent, tile_count, balls, 1 + trial % 2, test);
-      return collect_masks([&](TileMatches* matches) {
-        return kernels.scan_signs(test, tiles.data(), 0, Masks{}.data(), matches);
-      });
+      std::array<QueuedExtent, 1 + kMaxScannedExtentCount + kListPadding> queue{
+          {{{squared_distance, 0}, 0}}};
+      std::vector<TileMatches> matches(kMatchCapacity);
+      matches.resize(kernels.scan_extents(scan, queue.data(), 1, matches.data()).match_count);
+      std::array<std::uint32_t, kMaxExtentTileCount> masks{};
+      for (const TileMatches& match : matches) masks.at(match.tile) = match.slot_mask;
+      return masks;
     };
-    const Masks expected = scan_with(kPortableTileKernels);
+    const auto expected = scan_with(kPortableTileKernels);
     ASSERT_EQ(scan_with(kernels_), expected) << "trial=" << trial;
     match_count += std::ranges::count_if(expected, [](auto mask) { return mask % 0xFFFF != 0; });
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <span>
 
@@ -15,6 +16,14 @@ template <typename T>
 class GrowingArray {
  public:
   explicit GrowingArray(std::size_t capacity) : elements_(capacity, kSmallPageBytes / sizeof(T)) {}
+  // For an array that is about to get `expected_size` elements. It uses every huge page that those
+  // fill by at least two thirds, which may raise the capacity.
+  GrowingArray(std::size_t capacity, std::size_t expected_size)
+      : GrowingArray(
+            std::max(capacity, (count_huge_bytes(expected_size) + sizeof(T) - 1) / sizeof(T))) {
+    if (count_huge_bytes(expected_size) > 0)
+      advise_huge_pages(data(), count_huge_bytes(expected_size));
+  }
 
   // The acquire load matches the release store in resize.
   std::size_t size() const { return size_.load(std::memory_order_acquire); }
@@ -53,9 +62,12 @@ class GrowingArray {
   }
 
  private:
-  static constexpr std::size_t kHugePageBytes = 2 << 20;
   // A huge page is resident as a whole, so below this size only the full ones are advised.
   static constexpr std::size_t kSmallPageBytes = 16 * kHugePageBytes;
+
+  static std::size_t count_huge_bytes(std::size_t size) {
+    return (size * sizeof(T) + kHugePageBytes / 3) / kHugePageBytes * kHugePageBytes;
+  }
 
   HugeArray<T> elements_;
   std::atomic<std::size_t> size_ = 0;

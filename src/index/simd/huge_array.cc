@@ -18,12 +18,21 @@ void MappingDeleter::operator()(void* address) const { ::munmap(address, byte_co
 
 void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes) {
   if (byte_count == 0) return nullptr;
-  void* address = ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
+  // Only an aligned range can be a huge page, and kernels before 6.7 align no mapping.
+  const std::size_t padding = byte_count < kHugePageBytes ? 0 : kHugePageBytes;
+  const std::size_t mapped_bytes = HugeArena::round_up_to_pages(byte_count);
+  void* mapping = ::mmap(nullptr, mapped_bytes + padding, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  KESTREL_CHECK(address != MAP_FAILED, "mmap failed: byte_count={} errno={}", byte_count, errno);
+  KESTREL_CHECK(mapping != MAP_FAILED, "mmap failed: byte_count={} errno={}", byte_count, errno);
+  char* address = static_cast<char*>(mapping);
+  if (padding > 0) {
+    const std::size_t prefix_bytes = -reinterpret_cast<std::uintptr_t>(mapping) % kHugePageBytes;
+    address += prefix_bytes;
+    if (prefix_bytes > 0) ::munmap(mapping, prefix_bytes);
+    ::munmap(address + mapped_bytes, padding - prefix_bytes);
+  }
   const std::size_t offset = small_page_bytes / kPageBytes * kPageBytes;
-  if (offset < byte_count)
-    advise_huge_pages(static_cast<char*>(address) + offset, byte_count - offset);
+  if (offset < byte_count) advise_huge_pages(address + offset, byte_count - offset);
   return address;
 }
 

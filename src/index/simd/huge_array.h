@@ -9,6 +9,8 @@
 
 namespace kestrel::simd {
 
+inline constexpr std::size_t kHugePageBytes = 2 << 20;
+
 struct MappingDeleter {
   std::size_t byte_count = 0;
   void operator()(void* address) const;
