@@ -120,6 +120,10 @@ struct Router::Node {
   int depth = 0;
 };
 
+float RankedPartition::get_min_row_distance() const {
+  return compute_exact_match_distance(boundary_distance);
+}
+
 void Route::widen_for_hidden_rows(float hidden_distance) {
   float next_distance = HUGE_VALF;
   for (auto partition = partitions.rbegin(); partition != partitions.rend(); ++partition) {
@@ -142,7 +146,7 @@ std::size_t Route::get_widened_count(float lowest_score) const {
 
 void Route::widen_to_exact_match_bound() {
   for (RankedPartition& partition : partitions)
-    partition.min_match_distance = compute_exact_match_distance(partition.boundary_distance);
+    partition.min_match_distance = partition.get_min_row_distance();
 }
 
 Router::Router() = default;

@@ -35,6 +35,9 @@ struct RankedPartition {
   // A search for the best match needs the partition if its best hit is at least this far. At most
   // min_hit_distance.
   float min_match_distance = 0;
+
+  // The lowest distance that the score of one of its rows can stand for.
+  float get_min_row_distance() const;
 };
 
 struct Route {

@@ -150,6 +150,11 @@ class ReadExecution {
       const auto end = std::ranges::find_if(
           remaining, [&](const auto& target) { return get_max_score(target) < max_score; });
       search_together(request, query, {remaining.begin(), end}, hits);
+      // Other nodes get these from the gateway.
+      if (std::cmp_equal(response_.base_distances_size(), query.max_base_distances.size()) &&
+          search.max_base_distances().empty()) {
+        std::ranges::copy(response_.base_distances(), query.max_base_distances.begin());
+      }
       remaining = {end, remaining.end()};
     }
 
@@ -241,9 +246,13 @@ class ReadExecution {
     }
     const index::SearchStatistics statistics = index::search_under_cap(
         traits_.search_indexes, query, {search_targets.data(), search_targets.size()}, hits);
+    const bool requires_proof = query.goal == index::SearchGoal::kExactFirstHit ||
+                                query.goal == index::SearchGoal::kExactHits;
     for (std::size_t index = 0; index < targets.size(); ++index) {
       record_status(targets[index], search_targets[index].status);
       response_.set_proved_flags(targets[index].target_index, search_targets[index].is_proved);
+      if (requires_proof && search_targets[index].status.ok() && !search_targets[index].is_proved)
+        response_.set_outcomes(targets[index].target_index, pb::TARGET_OUTCOME_WORK_LIMIT);
       if (const index::BaseDistances& distances = search_targets[index].base_distances;
           targets[index].target_index == 0 && distances != index::kNoBaseDistances) {
         response_.mutable_base_distances()->Assign(distances.begin(), distances.end());

@@ -28,6 +28,7 @@ class MatchRoundTest : public testing::Test, public FakeSearchCluster {
     // As in an approximate index, a search from a higher best score misses the match.
     float max_finding_score = 1;
     bool is_release_0_4 = false;
+    bool is_always_proved = false;
   };
 
   MatchRoundTest() : FakeSearchCluster(make_fake_manifest(kTierNodeCount)) {
@@ -48,7 +49,12 @@ class MatchRoundTest : public testing::Test, public FakeSearchCluster {
       image.set_position(id);
       image.set_score(score);
     };
+    const bool is_exact =
+        goal == pb::SEARCH_GOAL_EXACT_FIRST_HIT || goal == pb::SEARCH_GOAL_EXACT_HITS;
+    response.add_base_distances(tier);
+    response.add_base_distances(0.5F);
     for (const pb::SegmentTarget& target : request.targets()) {
+      response.add_proved_flags(is_exact || tier_rows.is_always_proved);
       if (goal == pb::SEARCH_GOAL_HITS)
         response.add_sufficient_best_scores(tier_rows.sufficient_best_score);
       if (target.has_max_score() && tier_rows.hit_score > target.max_score()) {
@@ -253,25 +259,113 @@ TEST_F(MatchRoundTest, OnlyALargeTierFollowsTheCalibratedRatio) {
   EXPECT_THAT(list_partitions(kLargeRowCount, 0.6F), ElementsAre(0, kNeighborIndex));
 }
 
-TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheHitRoundsOfATierShowAFarQuery) {
-  constexpr std::uint64_t kAllowance = AllowanceEstimator::kInitialAllowance;
+TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheOtherTierWasTruncated) {
   const auto sum_allowances = [&](Tier tier) {
     std::uint64_t sum = 0;
     for (const pb::ReadRequest& request : list_match_requests(tier))
       sum += request.work_allowance();
     return sum;
   };
-  const auto run_with_hot_work = [&](std::uint64_t work) {
-    for (const int index : {0, 1}) nodes[fmt::format("hot-{}", index)].spent_work = work;
-    run_search();
-  };
-  run_with_hot_work(2 * kAllowance);
-  for (const Tier tier : kTiers) EXPECT_GE(sum_allowances(tier), 63 * kAllowance);
-  run_with_hot_work(5 * kAllowance);
-  for (const Tier tier : kTiers) {
-    EXPECT_FALSE(list_match_requests(tier).empty());
-    EXPECT_EQ(sum_allowances(tier), 0);
+  for (const int index : {0, 1}) nodes[fmt::format("hot-{}", index)].spent_work = 5 * kMinAllowance;
+  run_search();
+  for (const Tier tier : kTiers)
+    EXPECT_EQ(sum_allowances(tier), kMatchAllowanceFactor * kMinAllowance);
+  for (const int index : {0, 1}) {
+    nodes[fmt::format("hot-{}", index)].failures[get_fake_segment_id(kHot, 0)] =
+        pb::TARGET_OUTCOME_WORK_LIMIT;
   }
+  run_search();
+  EXPECT_FALSE(list_match_requests(kCold).empty());
+  EXPECT_EQ(sum_allowances(kCold), 0);
+}
+
+TEST_F(MatchRoundTest, AllowanceGrowsWithTheSquareRootOfTheRows) {
+  pb::Manifest manifest = make_fake_manifest(kTierNodeCount);
+  manifest.mutable_hot()->mutable_partitions(0)->mutable_segments(0)->set_row_count(100'000'000);
+  set_manifest(manifest);
+  run_search();
+  for (const auto& [name, node] : nodes) {
+    for (const pb::ReadRequest& request : node.requests) {
+      if (request.search().goal() != pb::SEARCH_GOAL_HITS) continue;
+      EXPECT_EQ(request.work_allowance(), find_tier(request) == kHot ? 40'000'000 : kMinAllowance);
+    }
+  }
+}
+
+TEST_F(MatchRoundTest, CarriesTheBaseDistancesOfTheOwnPartition) {
+  run_search();
+  for (const auto& [name, node] : nodes) {
+    for (const pb::ReadRequest& request : node.requests) {
+      const auto& distances = request.search().max_base_distances();
+      if (request.search().goal() == pb::SEARCH_GOAL_HITS) {
+        EXPECT_THAT(distances, IsEmpty());
+      } else {
+        EXPECT_THAT(distances, ElementsAre(find_tier(request), 0.5F));
+      }
+    }
+  }
+}
+
+TEST_F(MatchRoundTest, ExactFirstHitFollowsTheTrueBoundDespiteTheCalibration) {
+  pb::Manifest manifest = make_fake_manifest(kTierNodeCount);
+  pb::TierLayout& layout = *manifest.mutable_hot();
+  layout.mutable_partitions(0)->mutable_segments(0)->set_row_count(kMaxExactlyRoutedRowCount + 1);
+  layout.mutable_routing()->mutable_nodes(0)->set_match_ratio(0.6F);
+  set_manifest(manifest);
+  rows[kHot] = {.sufficient_best_score = 0, .match_score = 0.987F, .match_index = kNeighborIndex};
+  ReadResult result = run_search();
+  EXPECT_NE(result.images[0].image_id, get_match_id(kHot));
+  EXPECT_FALSE(result.statistics.is_first_hit_exact);
+
+  spec.accuracy = Accuracy::kExactFirstHit;
+  result = run_search();
+  EXPECT_EQ(result.images[0].image_id, get_match_id(kHot));
+  EXPECT_TRUE(result.statistics.is_first_hit_exact);
+  EXPECT_THAT(list_match_partitions(kHot), ElementsAre(0, kNeighborIndex));
+  for (const pb::ReadRequest& request : list_match_requests(kHot))
+    EXPECT_EQ(request.search().goal(), pb::SEARCH_GOAL_EXACT_FIRST_HIT);
+}
+
+TEST_F(MatchRoundTest, ProofOfAHitRoundSettlesTheFirstHitButNotTheOthers) {
+  for (const Tier tier : kTiers) rows[tier] = {.hit_score = 0.995F, .is_always_proved = true};
+  for (const auto accuracy : {Accuracy::kCalibrated, Accuracy::kExactFirstHit, Accuracy::kExact}) {
+    spec.accuracy = accuracy;
+    const ReadStatistics statistics = run_search().statistics;
+    EXPECT_TRUE(statistics.is_first_hit_exact);
+    EXPECT_EQ(statistics.attempt_count, accuracy == Accuracy::kExact ? 4 : 2);
+  }
+}
+
+TEST_F(MatchRoundTest, FirstHitIsNotExactIfAPartitionWithinItsBoundLacksAProof) {
+  rows[kHot].is_always_proved = true;
+  EXPECT_FALSE(run_search().statistics.is_first_hit_exact);
+  spec.tiers = TierSelection::kHotOnly;
+  EXPECT_TRUE(run_search().statistics.is_first_hit_exact);
+
+  spec.accuracy = Accuracy::kExactFirstHit;
+  for (const int index : {kNeighborIndex, kNeighborIndex + 1}) {
+    nodes[fmt::format("hot-{}", index)].failures[get_fake_segment_id(kHot, kNeighborIndex)] =
+        pb::TARGET_OUTCOME_WORK_LIMIT;
+  }
+  const ReadResult result = run_search();
+  EXPECT_EQ(get_status(result, kHot), RangeStatus::kPartial);
+  EXPECT_FALSE(result.statistics.is_first_hit_exact);
+}
+
+TEST_F(MatchRoundTest, ExactSearchProvesFromTheHigherLastHitOfBothTiers) {
+  spec.accuracy = Accuracy::kExact;
+  rows[kCold].hit_score = 0.995F;
+  EXPECT_TRUE(run_search().statistics.is_first_hit_exact);
+  EXPECT_THAT(list_match_partitions(kHot), ElementsAre(0));
+  const pb::SearchOperation search = list_match_requests(kHot).at(0).search();
+  EXPECT_EQ(search.goal(), pb::SEARCH_GOAL_EXACT_HITS);
+  EXPECT_FLOAT_EQ(search.min_score(), 0.995F);
+  EXPECT_EQ(search.seed_keys_size(), 10);
+
+  // Ten hits of one tier say nothing about the last hit under a cap.
+  spec.request.mutable_search()->set_max_per_merchant(10);
+  run_search();
+  EXPECT_THAT(list_match_partitions(kHot), ElementsAre(0, kNeighborIndex));
 }
 
 }  // namespace

@@ -199,36 +199,5 @@ TEST_F(StartedLimitTest, FirstResponseAfterAPauseDoesNotRenewIt) {
   EXPECT_TRUE(limit.has_free_slot(now + 200ms));
 }
 
-constexpr std::uint64_t kOrdinaryWork = 1'000'000;
-
-std::uint64_t learn_allowance(
-    const std::function<std::pair<std::uint64_t, ClientId>(int)>& get_search) {
-  AllowanceEstimator estimator;
-  for (int index = 0; index < 100'000; ++index) {
-    const auto [work, client_id] = get_search(index);
-    estimator.add_search(work, client_id, Clock::time_point(index * 1ms));
-  }
-  return estimator.get_allowance();
-}
-
-TEST(AllowanceEstimatorTest, AllowanceFollowsTheCostOfOrdinarySearchesWithinItsBounds) {
-  EXPECT_EQ(learn_allowance([](int) { return std::pair(1000, 1); }),
-            AllowanceEstimator::kMinAllowance);
-  EXPECT_NEAR(learn_allowance([](int) { return std::pair(kOrdinaryWork, 1); }), 32 * kOrdinaryWork,
-              4 * kOrdinaryWork);
-  EXPECT_EQ(learn_allowance([](int) { return std::pair(1'000'000'000, 1); }),
-            AllowanceEstimator::kMaxAllowance);
-}
-
-TEST(AllowanceEstimatorTest, ExpensiveMajorityAndAnotherKeysFloodDoNotRaiseTheAllowance) {
-  const auto get_work = [](bool is_ordinary) { return kOrdinaryWork * (is_ordinary ? 1 : 100); };
-  EXPECT_LT(learn_allowance([&](int index) { return std::pair(get_work(index % 3 == 0), 1); }),
-            36 * kOrdinaryWork);
-  EXPECT_LT(learn_allowance([&](int index) {
-              return std::pair(get_work(index % 50 == 0), 1 + (index % 50 == 0));
-            }),
-            36 * kOrdinaryWork);
-}
-
 }  // namespace
 }  // namespace kestrel::query

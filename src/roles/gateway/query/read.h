@@ -18,12 +18,15 @@ struct Image;
 inline constexpr std::chrono::milliseconds kDefaultReadTimeout{400};
 
 enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
+// What a complete answer to a search proves.
+enum class Accuracy : std::uint8_t { kCalibrated, kExactFirstHit, kExact };
 
 struct ReadSpec {
   // Only client_id and the operation, without min_score, are set. A search vector has kDimension
   // components.
   pb::ReadRequest request;
   TierSelection tiers = TierSelection::kAll;
+  Accuracy accuracy = Accuracy::kCalibrated;
   float match_score = 1;         // kAuto reads the cold tier if no hot hit reaches this score.
   bool matches_nothing = false;  // A filter is empty, so no partition is needed.
   std::optional<float> min_score;
@@ -68,6 +71,9 @@ struct ReadStatistics {
   std::uint64_t page_read_count = 0;
   std::uint64_t distance_count = 0;
   std::uint64_t spent_work = 0;  // In index::WorkUnits.
+  // No row of the requested ranges that passes the filters scores above the first hit. Without a
+  // hit, none passes them.
+  bool is_first_hit_exact = false;
 };
 
 struct ReadResult {

@@ -212,9 +212,6 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
       wakeup = std::min(wakeup, deadline.value_or(Deadline::max()));
     return schedule_read(entry, wakeup);
   }
-  for (const Tier tier : kTiers) {
-    if (const TierRead* tier_read = plan.find_tier(tier)) tier_read->record_work(now.steady);
-  }
   ReadResult result = plan.take_result();
   const bool has_covered_range = std::ranges::any_of(result.coverage.ranges, is_covered);
   const bool is_deepened =
@@ -224,6 +221,7 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
     for (CoverageRange& range : read.shallow_result.emplace(result).coverage.ranges) {
       if (is_covered(range)) range.outcome = {RangeStatus::kPartial, Failure::kTimeout};
     }
+    read.shallow_result->statistics.is_first_hit_exact = false;
   }
   if (is_deepened || should_replan(read, result.coverage, &plan.get_topology() != get_topology(),
                                    is_expiring, now)) {

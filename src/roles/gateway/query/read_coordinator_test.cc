@@ -131,7 +131,7 @@ TEST_F(ReadTest, NodesAndRoundsShareOneAllowance) {
   for (int index = 0; index < 8; ++index) {
     FakeNode& node = nodes[fmt::format("hot-{}", index)];
     node.hits_per_segment = 0;
-    node.spent_work = AllowanceEstimator::kInitialAllowance / 4;
+    node.spent_work = kMinAllowance / 4;
   }
   const ReadStatistics statistics = run_read(make_search(TierSelection::kHotOnly))->statistics;
   std::multiset<std::uint64_t, std::greater<>> allowances;
@@ -140,9 +140,9 @@ TEST_F(ReadTest, NodesAndRoundsShareOneAllowance) {
       allowances.insert(request.work_allowance());
   }
   ASSERT_GT(statistics.attempt_count, 4);
-  EXPECT_EQ(*allowances.begin(), AllowanceEstimator::kInitialAllowance);
+  EXPECT_EQ(*allowances.begin(), kMinAllowance);
   EXPECT_NEAR(std::accumulate(std::next(allowances.begin()), allowances.end(), 0.0),
-              0.75 * AllowanceEstimator::kInitialAllowance, statistics.attempt_count);
+              0.75 * kMinAllowance, statistics.attempt_count);
 }
 
 TEST_F(ReadTest, CappedSearchIsRepeatedOnlyIfAProductHasSeveralMerchants) {

@@ -112,9 +112,12 @@ ReadResult ReadPlan::take_result() {
   }
   ReadResult result{std::move(hits_.images), hits_.vector};
   PerTier<TierOutcome> outcomes;
+  const float best_score = result.images.empty() ? -HUGE_VALF : result.images.front().score;
+  result.statistics.is_first_hit_exact = true;
   for (const Tier tier : kTiers) {
     if (active_tiers_[tier] == nullptr || (tier == kCold && has_hot_match_)) continue;
     active_tiers_[tier]->add_to_result(result);
+    result.statistics.is_first_hit_exact &= active_tiers_[tier]->is_best_score_proved(best_score);
     outcomes[tier] = active_tiers_[tier]->get_outcome();
   }
   if (spec_.min_score) {

@@ -13,9 +13,9 @@ namespace {
 constexpr float kCertainDistanceShare = 0.85F;
 constexpr float kImprobableDistanceShare = 1.35F;
 
-// The allowance of the hit rounds follows their own cost. The match round of an ordinary query
-// without a visible match can cost a scan of each partition, and must complete on a busy node too.
-constexpr std::uint64_t kMatchAllowanceFactor = 64;
+// The work of an ordinary search grows a little slower than the square root of the rows, and is
+// about a fiftieth of the allowance.
+constexpr double kAllowancePerRootRow = 4000;
 
 float compute_route_widening(const pb::SearchOperation& search) {
   // The rows of a merchant or of a time range may all lie far beyond one boundary.
@@ -29,10 +29,16 @@ float compute_route_widening(const pb::SearchOperation& search) {
 
 }  // namespace
 
-routing::Route route_search(const Topology::Layout& layout, const pb::SearchOperation& search) {
+std::uint64_t compute_allowance(std::uint64_t row_count) {
+  return std::max<std::uint64_t>(kMinAllowance, kAllowancePerRootRow * std::sqrt(row_count));
+}
+
+routing::Route route_search(const Topology::Layout& layout, const pb::SearchOperation& search,
+                            Accuracy accuracy) {
   routing::Route route =
       layout.router->route_query(encode_query(search), compute_route_widening(search));
-  if (layout.row_count <= kMaxExactlyRoutedRowCount) route.widen_to_exact_match_bound();
+  if (accuracy != Accuracy::kCalibrated || layout.row_count <= kMaxExactlyRoutedRowCount)
+    route.widen_to_exact_match_bound();
   return route;
 }
 
@@ -70,6 +76,17 @@ RouteIndexes select_match_partitions(const routing::Route& route,
   return indexes;
 }
 
+bool is_bound_proved(const routing::Route& route, const RouteIndexes& proved_indexes, float score) {
+  const float distance = routing::convert_to_distance(score);
+  for (std::size_t index = 0; index < route.partitions.size(); ++index) {
+    if (distance >= route.partitions[index].get_min_row_distance() &&
+        !std::ranges::binary_search(proved_indexes, index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
                           const HitRoundsResult& other, bool is_other_late) {
   using State = HitRoundsResult::State;
@@ -87,10 +104,6 @@ MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
     return {MatchPhase::kFinal};
   }
   return {MatchPhase::kFinal, std::max(own.best_score, other.best_score)};
-}
-
-std::uint64_t compute_match_allowance(const HitRoundsResult& own, const HitRoundsResult& other) {
-  return own.is_far_query || other.is_far_query ? 0 : kMatchAllowanceFactor * own.allowance;
 }
 
 }  // namespace kestrel::query

@@ -4,7 +4,8 @@
 // 1. The first hit round asks the query's own partition.
 // 2. Further hit rounds ask the partitions that the last hit makes needed, until there are no more.
 // 3. The match round asks the partitions that may still hold a row above the best hit of both
-//    tiers. Most searches with a near match need none.
+//    tiers. Most searches with a near match need none. With an exact Accuracy it is the proof: it
+//    follows the true bounds of partitions and indexes, from the best hit or from the last one.
 //
 // Invariant: the requests whose hits enter a complete answer do not depend on which tier is faster.
 #pragma once
@@ -15,6 +16,7 @@
 #include <span>
 
 #include "cluster/proto/search.pb.h"
+#include "roles/gateway/query/read.h"
 #include "roles/gateway/query/topology.h"
 
 namespace kestrel::query {
@@ -22,8 +24,17 @@ namespace kestrel::query {
 // Up to this many rows in a tier, the match round follows the exact bound of each partition.
 inline constexpr std::uint64_t kMaxExactlyRoutedRowCount = 4'000'000;
 
+inline constexpr std::uint64_t kMinAllowance = 8'000'000;
+// The match round of a query without a visible match costs several times its hit rounds.
+inline constexpr std::uint64_t kMatchAllowanceFactor = 4;
+
+// Returns the index::WorkUnits that the hit rounds of one search share in a tier of `row_count`
+// rows. It only decides which work depends on idle capacity. See journal/fixed-allowance.md.
+std::uint64_t compute_allowance(std::uint64_t row_count);
+
 // Ranks the partitions of `layout` for the vector, the filters and the effort of `search`.
-routing::Route route_search(const Topology::Layout& layout, const pb::SearchOperation& search);
+routing::Route route_search(const Topology::Layout& layout, const pb::SearchOperation& search,
+                            Accuracy accuracy);
 
 // Each count is the length of a prefix of Route::partitions.
 struct FirstRound {
@@ -51,15 +62,19 @@ RouteIndexes select_match_partitions(const routing::Route& route,
                                      std::span<const float> sufficient_best_scores,
                                      float best_score, std::optional<float> min_score);
 
+// Whether `proved_indexes` include every partition that can hold a row with at least `score`.
+bool is_bound_proved(const routing::Route& route, const RouteIndexes& proved_indexes, float score);
+
 // What the hit rounds of one tier have produced. The default stands for a tier that is not read.
 struct HitRoundsResult {
   enum class State : std::uint8_t { kRunning, kCovered, kIncomplete };
 
   State state = State::kCovered;
+  // The score that the match round must beat: of the best hit, or with Accuracy::kExact of the
+  // last.
   float best_score = -HUGE_VALF;
   bool needs_match_round = false;  // From this best_score, and so possibly from a higher one.
-  std::uint64_t allowance = 0;     // In index::WorkUnits.
-  bool is_far_query = false;       // They cost as much as for a query that is far from all rows.
+  bool is_truncated = false;       // They exceeded their allowance, and found no idle capacity.
 };
 
 enum class MatchPhase : std::uint8_t {
@@ -79,8 +94,5 @@ struct MatchStep {
 // must stop waiting for `other`.
 MatchStep plan_match_step(MatchPhase phase, const HitRoundsResult& own,
                           const HitRoundsResult& other, bool is_other_late);
-
-// Returns the work allowance of a match round in the tier whose result is `own`.
-std::uint64_t compute_match_allowance(const HitRoundsResult& own, const HitRoundsResult& other);
 
 }  // namespace kestrel::query

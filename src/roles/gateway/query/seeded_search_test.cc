@@ -254,16 +254,6 @@ TEST_F(SeededSearchTest, EffortAndTimeRangesWidenTheRoute) {
   EXPECT_EQ(count_partitions([](auto& search) { search.set_max_uploaded_at_ms(5000); }), 2);
 }
 
-TEST_F(SeededSearchTest, FirstNodeOfAWideSearchGetsHalfOfTheAllowance) {
-  ReadSpec spec = make_search();
-  Vector vector = {};
-  for (int axis = 0; axis < kFakePartitionCount; ++axis) vector[axis] = axis == 0 ? 0.37F : 0.24F;
-  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
-  edit_tier(kCold, [](auto& node) { node.best_score = 1.009F; });  // No second round follows.
-  EXPECT_TRUE(run_read(spec)->coverage.is_full());
-  EXPECT_EQ(list_requests(kCold).at(0).work_allowance(), AllowanceEstimator::kInitialAllowance / 2);
-}
-
 TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   const Vector vector = {0.72F, 0, 0, 0, 0.694F};
@@ -306,9 +296,8 @@ TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearche
       }
     }
   }
-  EXPECT_THAT(efforts_and_allowances,
-              testing::ElementsAre(std::tuple(false, 0.9F, AllowanceEstimator::kMinAllowance),
-                                   std::tuple(true, 0.9F, AllowanceEstimator::kMinAllowance)));
+  EXPECT_THAT(efforts_and_allowances, testing::ElementsAre(std::tuple(false, 0.9F, kMinAllowance),
+                                                           std::tuple(true, 0.9F, kMinAllowance)));
 }
 
 // Nodes search catalogs whose rows obey the routing bounds, so every answer must be exact.

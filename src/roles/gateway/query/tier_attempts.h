@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "roles/gateway/query/allowance_estimator.h"
+#include "base/fair_queue.h"
 #include "roles/gateway/query/concurrency_limit.h"
 #include "roles/gateway/query/hedging.h"
 #include "roles/gateway/query/replica_selection.h"
@@ -19,7 +19,6 @@ struct TierPolicy {
   HedgeDelay match_delay;      // Match rounds.
   absl::flat_hash_map<ClientId, ConcurrencyLimit> concurrency_limits;
   Deadline overloaded_until;  // See ConcurrencyLimit::share_overload.
-  AllowanceEstimator allowance;
   std::minstd_rand random;
 };
 

@@ -1,6 +1,7 @@
 #include "roles/gateway/query/tier_coverage.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "roles/gateway/query/read_messages.h"
@@ -14,6 +15,12 @@ float find_sufficient_best_score(const pb::ReadResponse& response, int begin, in
   return scores.empty() || begin == end
              ? -HUGE_VALF
              : *std::max_element(scores.begin() + begin, scores.begin() + end);
+}
+
+bool are_segments_proved(const pb::ReadResponse& response, int begin, int end) {
+  const auto& flags = response.proved_flags();
+  return begin == end || (end <= flags.size() &&
+                          std::all_of(flags.begin() + begin, flags.begin() + end, std::identity()));
 }
 
 }  // namespace
@@ -62,6 +69,7 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
     target.is_pruned = target.is_complete && is_pruned;
     if (!target.is_complete || is_pruned) continue;
     image_count_ += image_count;
+    target.is_proved = are_segments_proved(*response, first_outcome_index, outcome_index);
     target.sufficient_best_score =
         find_sufficient_best_score(*response, first_outcome_index, outcome_index);
   }

@@ -20,6 +20,7 @@ struct Target {
   bool is_truncated = false;  // A replica answered WORK_LIMIT, so it gets no further attempt.
   bool has_fallback_attempt = false;  // See Attempt::is_fallback.
   bool is_counted = false;            // Its partition is in TierCoverage::get_searched_count.
+  bool is_proved = false;             // In each of its segments: see index::SearchTarget.
   Failure failure = Failure::kTimeout;
   // Of the attempts that name it, whether it was needed then or not, except for a fallback.
   std::uint8_t attempt_count = 0;

@@ -13,13 +13,8 @@ namespace {
 // A wider search takes about as long as a read of every partition.
 constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
-// The first node of a wider search has at most half of its work, and gets half of its allowance. A
-// search that cannot finish then ends sooner.
-constexpr std::size_t kMaxNarrowPartitionCount = 8;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
-// The hit rounds of a filtered search can exceed their allowance, but not by this factor.
-constexpr std::uint64_t kFarQueryWorkFactor = 4;
 
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
@@ -42,7 +37,7 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
       attempts_(spec, nodes, policy, coverage_, cutoff) {
   if (!can_match()) return;
   if (spec.request.has_search()) {
-    route_ = route_search(topology.layouts[tier], spec.request.search());
+    route_ = route_search(topology.layouts[tier], spec.request.search(), spec.accuracy);
     hedge_delay_ = &policy.routed_delay;
   } else {
     list_partitions(min_position);
@@ -119,9 +114,7 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
     ++round_count_;
     seeds_ = hits_.images;
   }
-  std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
-  if (round_count_ == 1 && probable_count_ > std::max(needed_count, kMaxNarrowPartitionCount))
-    allowance /= 2;
+  const std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
   attempts_.start_round(std::exchange(coverage_.needed_end, needed_count), optional_needs,
                         allowance, *hedge_delay_, now);
 }
@@ -140,6 +133,10 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
     request.set_work_allowance(attempt.work_allowance);
     request.set_partition_count(route_.partitions.size());
     request.mutable_search()->set_has_hidden_neighbors(has_hidden_neighbors_);
+    auto& base_distances = *request.mutable_search()->mutable_max_base_distances();
+    base_distances.Clear();
+    if (round_count_ > 1 || match_best_score_)
+      base_distances.Add(base_distances_.begin(), base_distances_.end());
     write_goal(*request.mutable_search());
   }
   return attempt_index;
@@ -153,7 +150,17 @@ void TierRead::write_goal(pb::SearchOperation& search) const {
     return write_seeds(seeds_, round_count_ > 1 ? spec_.min_score : std::nullopt, search);
   }
   // A newer row with the best hit's score precedes it, so the round seeks equal scores too.
-  search.set_best_score(std::nextafter(*match_best_score_, -HUGE_VALF));
+  const float score = std::nextafter(*match_best_score_, -HUGE_VALF);
+  if (spec_.accuracy == Accuracy::kExact) {
+    search.set_goal(pb::SEARCH_GOAL_EXACT_HITS);
+    search.clear_best_score();
+    return write_seeds(hits_.images, std::max(score, spec_.min_score.value_or(-HUGE_VALF)), search);
+  }
+  search.set_best_score(score);
+  if (spec_.accuracy == Accuracy::kExactFirstHit) {
+    search.set_goal(pb::SEARCH_GOAL_EXACT_FIRST_HIT);
+    return write_seeds({}, spec_.min_score, search);
+  }
   // Under a merchant cap the later hits are the best rows of other merchants, and the limit may be
   // below index::kCalibratedLimit. So the round also keeps every such hit that it passes.
   if (search.max_per_merchant() > 0) {
@@ -197,6 +204,8 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     distance_count_ += response->distance_count();
     if (attempt.target_indexes[0] == 0 && response->has_hidden_score())
       hidden_distance_ = routing::convert_to_distance(response->hidden_score());
+    if (attempt.target_indexes[0] == 0 && !coverage_.targets[0].is_complete)
+      base_distances_.assign(response->base_distances().begin(), response->base_distances().end());
   }
   MergedHits& hits = match_best_score_ ? match_hits_ : attempt.is_fallback ? fallback_hits_ : hits_;
   if (coverage_.accept_response(attempt.target_indexes, *attempt.node, spec_.request.has_count(),
@@ -266,29 +275,44 @@ void TierRead::finish_hit_rounds(Clock::time_point now) {
   using State = HitRoundsResult::State;
   const bool is_covered = get_outcome().status == RangeStatus::kCovered;
   hit_rounds_.state = is_covered ? State::kCovered : State::kIncomplete;
-  hit_rounds_work_ = spent_work_;
-  hit_rounds_.allowance = work_allowance_;
-  hit_rounds_.is_far_query = get_outcome().failure == Failure::kWorkLimit ||
-                             spent_work_ > kFarQueryWorkFactor * work_allowance_;
+  hit_rounds_.is_truncated = get_outcome().failure == Failure::kWorkLimit;
   first_round_deadline_ = Deadline::max();
   if (!spec_.request.has_search()) return;
-  if (!hits_.images.empty()) hit_rounds_.best_score = hits_.images.front().score;
-  for (const Target& target : coverage_.targets)
-    sufficient_best_scores_.push_back(target.sufficient_best_score);
+  hit_rounds_.best_score = find_score_to_beat();
+  for (const Target& target : coverage_.targets) {
+    const bool is_settled = target.is_proved && spec_.accuracy != Accuracy::kExact;
+    sufficient_best_scores_.push_back(is_settled ? -HUGE_VALF
+                                      : spec_.accuracy == Accuracy::kCalibrated
+                                          ? target.sufficient_best_score
+                                          : HUGE_VALF);
+  }
   hit_rounds_.needs_match_round = !select_match_targets(hit_rounds_.best_score).empty();
   match_wait_deadline_ = now + (cutoff_ - now) / 2;
 }
 
+float TierRead::find_score_to_beat() const {
+  if (hits_.images.empty()) return -HUGE_VALF;
+  if (spec_.accuracy != Accuracy::kExact) return hits_.images.front().score;
+  // Under a merchant cap, the other tier's hits can displace these.
+  const pb::SearchOperation& search = spec_.request.search();
+  if (search.max_per_merchant() > 0) return -HUGE_VALF;
+  return find_score_bound(search, hits_.images).value_or(-HUGE_VALF);
+}
+
 RouteIndexes TierRead::select_match_targets(float best_score) const {
-  return select_match_partitions(route_, sufficient_best_scores_, best_score, spec_.min_score);
+  return select_match_partitions(
+      route_, sufficient_best_scores_, best_score,
+      spec_.accuracy == Accuracy::kExact ? find_bound() : spec_.min_score);
 }
 
 void TierRead::advance_match_round(const HitRoundsResult& other, Clock::time_point now) {
   const MatchStep step =
       plan_match_step(match_phase_, hit_rounds_, other, now >= match_wait_deadline_);
   match_phase_ = step.phase;
-  if (step.best_score)
-    start_match_round(*step.best_score, compute_match_allowance(hit_rounds_, other), now);
+  if (step.best_score) {
+    start_match_round(*step.best_score,
+                      other.is_truncated ? 0 : kMatchAllowanceFactor * work_allowance_, now);
+  }
   if (is_finished()) merge_deferred_hits();
 }
 
@@ -329,16 +353,18 @@ Deadline TierRead::get_next_wakeup() const {
   return std::min({cutoff_, first_round_deadline_, attempts_.get_next_hedge_time()});
 }
 
-// A merchant filter can make a search arbitrarily cheap, and so can a failure.
-void TierRead::record_work(Clock::time_point now) const {
-  const Failure failure = get_outcome().failure;
-  if (hit_rounds_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
-      (failure == Failure::kNone || failure == Failure::kWorkLimit)) {
-    // A search that was stopped by a prediction has spent little, but would have been expensive.
-    const std::uint64_t work =
-        failure == Failure::kNone ? hit_rounds_work_ : std::max(hit_rounds_work_, work_allowance_);
-    policy_.allowance.add_search(work, spec_.request.client_id(), now);
+// The hits of a replaced match round are not in the answer, so its proofs do not count.
+bool TierRead::is_best_score_proved(float best_score) const {
+  if (!spec_.request.has_search() || get_outcome().status != RangeStatus::kCovered) return false;
+  RouteIndexes proved_indexes;
+  for (std::size_t index = 0; index < coverage_.targets.size(); ++index) {
+    const Target& target = coverage_.targets[index];
+    if (target.is_proved && (index < sufficient_best_scores_.size() || coverage_.is_needed(index)))
+      proved_indexes.push_back(target.route_index);
   }
+  std::ranges::sort(proved_indexes);
+  return is_bound_proved(route_, proved_indexes,
+                         std::max(best_score, spec_.min_score.value_or(-1)));
 }
 
 void TierRead::add_to_result(ReadResult& result) const {

@@ -53,8 +53,9 @@ class TierRead {
   bool is_reading() const { return !is_closed_ && coverage_.has_open_target(); }
   bool is_finished() const { return match_phase_ == MatchPhase::kFinal && !is_reading(); }
   TierOutcome get_outcome() const { return coverage_.get_outcome(); }
-  // Reports the work of a finished search's hit rounds to the AllowanceEstimator.
-  void record_work(Clock::time_point now) const;
+  // Whether a finished search has proved that the tier has no row above `best_score`, which is that
+  // of the whole answer.
+  bool is_best_score_proved(float best_score) const;
   // Adds this tier's count and statistics.
   void add_to_result(ReadResult& result) const;
 
@@ -75,6 +76,8 @@ class TierRead {
   // Starts the next hit round, if it is due and needed.
   void continue_hit_rounds(Clock::time_point now);
   void finish_hit_rounds(Clock::time_point now);
+  // Returns the HitRoundsResult::best_score of this tier.
+  float find_score_to_beat() const;
   RouteIndexes select_match_targets(float best_score) const;
   void start_match_round(float best_score, std::uint64_t allowance, Clock::time_point now);
   // Adds match_hits_ to a finished answer, and fallback_hits_ too if it is partial.
@@ -87,7 +90,8 @@ class TierRead {
   MergedHits& hits_;
   Deadline cutoff_;
   // A sample of recall runs only on idle capacity.
-  const std::uint64_t work_allowance_ = spec_.measured_tier ? 0 : policy_.allowance.get_allowance();
+  const std::uint64_t work_allowance_ =
+      spec_.measured_tier ? 0 : compute_allowance(topology_.layouts[tier_].row_count);
 
   routing::Route route_;
   HedgeDelay* hedge_delay_;
@@ -96,6 +100,8 @@ class TierRead {
   std::size_t probable_count_ = 0;        // How many partitions the read will probably need.
   std::optional<float> hidden_distance_;  // From the own partition's node, until it is applied.
   bool has_hidden_neighbors_ = false;
+  // From the own partition's node, for the requests of later rounds. See index::BaseDistances.
+  absl::InlinedVector<float, 2> base_distances_;
   std::uint32_t round_count_ = 0;
   // The hits at the start of the round, so that a hedge or retry repeats the first attempt's
   // search.
@@ -113,7 +119,6 @@ class TierRead {
   std::optional<float> match_best_score_;           // Of the latest match round.
   MergedHits match_hits_;                           // Likewise.
 
-  std::uint64_t hit_rounds_work_ = 0;
   std::uint64_t spent_work_ = 0;
   std::uint64_t page_read_count_ = 0;
   std::uint64_t distance_count_ = 0;
