@@ -528,6 +528,12 @@ components:
         model: {$ref: "#/components/schemas/Model"}
         profile: {type: boolean, default: false, description: True needs the read scope too.}
         allow_partial: {type: boolean, default: true}
+        accuracy:
+          type: string
+          enum: [calibrated, exact_first_hit, exact]
+          default: calibrated
+          description: >-
+            Which hits a complete answer proves to be the nearest: none, the first or all.
     SearchResponse:
       type: object
       additionalProperties: false
@@ -598,6 +604,9 @@ components:
         extra_attempts: {type: integer}
         page_reads: {type: integer}
         distances: {type: integer}
+        is_first_hit_exact:
+          type: boolean
+          description: Whether the first hit is proved. Gateways of release 0.4.0 omit it.
         took_ms: {type: number}
     Upload:
       type: object

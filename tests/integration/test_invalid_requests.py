@@ -48,6 +48,7 @@ def assert_invalid(response, field=""):
         ("min_log_position", [-1, "x"]),
         ("timeout_ms", [0, 60_001]),
         ("allow_partial", [0, "false"]),
+        ("accuracy", ["", "Exact", "approximate", True, 1]),
     ],
 )
 def test_invalid_search_field_is_named(gateway, field, values):

@@ -100,7 +100,9 @@ def test_search_with_large_ids_and_every_option(module_cluster):
         min_log_position=position,
         timeout_ms=5000,
         allow_partial=False,
+        accuracy="exact",
     )
+    assert result.stats["is_first_hit_exact"]
     assert result.hits[0].image_id == 2**53 + 1
     assert result.hits[0].category_id == client.get_image(ids[1]).category_id == 1
     assert {hit.product_id for hit in result.hits} == {2**53 + 1, 2**63, 2**64 - 1}

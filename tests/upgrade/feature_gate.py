@@ -7,8 +7,8 @@ from pathlib import Path
 
 from tests.checker.assertions import assert_promises
 from tests.harness.cluster import Cluster
-from tests.harness.gateway import Gateway
-from tests.harness.images import make_images
+from tests.harness.gateway import DEFAULT_BUYER, Gateway
+from tests.harness.images import make_images, make_vector
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY
 from tests.harness.rpc import FEATURE_LEVEL
@@ -20,6 +20,8 @@ from tests.upgrade.rolling_upgrade import restart_node, upgrade_nodes
 OBSERVATION_S = 4
 # A node of the previous release would misread a key with two secrets.
 ROTATION_REQUEST: tuple[str, str, Json] = ("POST", "/v1/admin/keys/feed/rotate", {})
+# It would answer a request for a proof with an approximate search.
+EXACT_SEARCH: Json = {"vector": make_vector(1), "buyer": DEFAULT_BUYER, "accuracy": "exact"}
 
 
 def get_status(cluster: Cluster) -> Json:
@@ -53,6 +55,11 @@ def check_rotation_is_refused(cluster: Cluster) -> None:
         assert "until the upgrade is finished" in response.body["error"]["message"], response
 
 
+def check_exact_search_is_refused(cluster: Cluster) -> None:
+    response = send_until_available(cluster.gateway, ("POST", "/v1/search", EXACT_SEARCH))
+    assert response.status == 409, response
+
+
 def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.binary = KESTREL_BINARY
     old_level = get_feature_level(cluster)
@@ -67,6 +74,7 @@ def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> N
         time.sleep(OBSERVATION_S)
         assert get_feature_level(cluster) == old_level
         check_rotation_is_refused(cluster)
+        check_exact_search_is_refused(cluster)
 
         restart_node(cluster, last_name, KESTREL_BINARY)
         wait_until(lambda: get_feature_level(cluster) == FEATURE_LEVEL, "the new level")

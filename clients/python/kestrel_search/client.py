@@ -115,10 +115,12 @@ class Client:
         allow_partial: bool = True,
         profile: bool = False,
         request_id: str | None = None,
+        accuracy: Literal["calibrated", "exact_first_hit", "exact"] = "calibrated",
     ) -> SearchResult:
         """Find what `buyer` may see near `vector`, or near the stored image `image_id`.
 
         `tiers="auto"` requires `match_score`, the score from which a hot hit counts as a match.
+        An exact `accuracy` proves the first hit or every hit, at a much higher cost.
         """
         body = encode_fields(
             vector=vector,
@@ -143,6 +145,7 @@ class Client:
             allow_partial=allow_partial,
             profile=profile or None,
             model=self._model,
+            accuracy=None if accuracy == "calibrated" else accuracy,
         )
         timeout_s = timeout_ms / 1000 + SEARCH_TIMEOUT_MARGIN_S
         request_id = uuid.uuid4().hex if request_id is None else check_request_id(request_id)

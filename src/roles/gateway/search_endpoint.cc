@@ -109,6 +109,10 @@ void handle_search(const Call& call) {
       !call.check_feature("exclude_merchant_ids", manifest::kAttributeLevel)) {
     return;
   }
+  if (request.spec.accuracy != query::Accuracy::kCalibrated &&
+      !call.check_feature("an exact accuracy", manifest::kProofLevel)) {
+    return;
+  }
   request.spec.received_at = http::get_timeout_start(call.get_request(), request.spec.timeout);
   const config::Settings& settings = call.worker->services.context.node.settings;
   request.spec.request.mutable_search()->set_effort(settings.search_effort);

@@ -16,6 +16,8 @@ constexpr std::uint32_t kDefaultLimit = 10;
 constexpr std::uint32_t kMaxLimit = 100;
 constexpr std::string_view kGroupings[] = {"product", "none"};
 constexpr std::string_view kTierSelections[] = {"hot", "all", "auto"};  // As query::TierSelection.
+// As query::Accuracy.
+constexpr std::string_view kAccuracies[] = {"calibrated", "exact_first_hit", "exact"};
 
 void read_buyer(const JsonValue& buyer, pb::SearchOperation& search) {
   buyer.read_object({
@@ -77,6 +79,9 @@ void plan_limits(SearchRequest& request) {
   if (search.max_per_merchant() >= search.limit()) search.clear_max_per_merchant();
   if (search.max_per_merchant() == 0)
     search.set_limit(std::max(search.limit(), index::kCalibratedLimit));
+  // The later hits of a capped search rely on its match round too.
+  if (search.max_per_merchant() > 0 && request.spec.accuracy == query::Accuracy::kExactFirstHit)
+    request.spec.accuracy = query::Accuracy::kExact;
 }
 
 // Upload times are whole milliseconds, so these convert exclusive bounds to inclusive ones.
@@ -104,6 +109,10 @@ void read_search_request(const JsonValue& body, AttributeReader& attributes,
       {"tiers", kOptional,
        [&](auto& value) {
          spec.tiers = static_cast<query::TierSelection>(value.read_choice(kTierSelections));
+       }},
+      {"accuracy", kOptional,
+       [&](auto& value) {
+         spec.accuracy = static_cast<query::Accuracy>(value.read_choice(kAccuracies));
        }},
       {"limit", kOptional,
        [&](auto& value) { search.set_limit(value.read_integer(1, kMaxLimit)); }},
@@ -177,6 +186,7 @@ std::string write_search_response(const query::ReadResult& result, const attribu
   writer.add_key("extra_attempts").add_number(statistics.extra_attempt_count);
   writer.add_key("page_reads").add_number(statistics.page_read_count);
   writer.add_key("distances").add_number(statistics.distance_count);
+  writer.add_key("is_first_hit_exact").add_bool(statistics.is_first_hit_exact);
   write_duration_field(elapsed, writer);
   writer.end_object();
   if (with_profile) write_profile_field(result.profile, writer);

@@ -45,6 +45,7 @@ ReferenceScan::ReferenceScan(const query::Topology& topology, const query::ReadS
   request_.set_read_position(result.coverage.read_position);
   request_.set_work_allowance(0);
   pb::SearchOperation& search = *request_.mutable_search();
+  search.set_goal(pb::SEARCH_GOAL_EXACT_HITS);
   search.set_is_exhaustive(true);
   search.set_limit(kLimitFactor * limit_);
   search.set_min_score(spec.min_score.value_or(-1));

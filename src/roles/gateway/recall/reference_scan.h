@@ -10,7 +10,7 @@ namespace kestrel::recall {
 
 using NodeNames = absl::flat_hash_set<std::string>;
 
-// Checks one tier's answer to a search against an exhaustive scan at the same read position. Each
+// Checks one tier's answer to a search against an exact search at the same read position. Each
 // request scans one partition on idle capacity, and each node has one request at a time. The hits
 // known so far bound the scores that a request collects, and exclude the partitions whose boundary
 // is farther. Free of I/O. Not thread-safe.
