@@ -1,31 +1,23 @@
 """A search beyond its work budget completes on idle capacity, or returns the hits found so far."""
 
 import itertools
-import json
 
 import pytest
 
 from tests.harness.images import make_vector
 from tests.harness.polling import wait_until
-from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.integration.scenarios import get_range_statuses
 
 IMAGE_COUNT = 200_000
-CHEAP_FIELDS = {"category_ids": [65_535]}  # No image has this category.
+# For a random vector, it reads much of each tier.
+EXPENSIVE_FIELDS = {"limit": 100, "max_per_merchant": 1, "accuracy": "exact"}
 
 
 @pytest.fixture(scope="module")
-def stored_vectors():
-    lines = run_command(KESTREL_BINARY, "embed", *range(0, IMAGE_COUNT, 500)).splitlines()
-    return [json.loads(line)["vector"] for line in lines]
-
-
-@pytest.fixture(scope="module")
-def gateway(module_cluster, stored_vectors):
-    """Half of the images are in each tier, and the budgets have adapted to cheap searches."""
+def gateway(module_cluster):
+    """Half of the images are in each tier."""
     module_cluster.run_cli("import", f"--synthetic=0:{IMAGE_COUNT}", "--span-days=300")
-    for vector in stored_vectors:
-        module_cluster.gateway.search_until_complete(vector, **CHEAP_FIELDS)
+    module_cluster.gateway.search_until_complete(make_vector(0))
     return module_cluster.gateway
 
 
@@ -37,9 +29,7 @@ def count_reads_over_allowance(gateway):
 def test_expensive_search_completes_on_an_idle_cluster(gateway):
     initial_count = count_reads_over_allowance(gateway)
     for seed in range(10):
-        answer = gateway.search_vector(
-            make_vector(seed), limit=100, max_per_merchant=1, timeout_ms=10_000
-        )
+        answer = gateway.search_vector(make_vector(seed), **EXPENSIVE_FIELDS, timeout_ms=10_000)
         assert answer["coverage"]["full"]
         assert len(answer["hits"]) == 100
     wait_until(
@@ -48,12 +38,13 @@ def test_expensive_search_completes_on_an_idle_cluster(gateway):
     )
 
 
-def test_search_that_is_truncated_is_partial_and_keeps_its_hits(gateway, stored_vectors):
+def test_search_that_is_truncated_is_partial_and_keeps_its_hits(gateway):
     timeouts_ms = itertools.cycle(range(1, 20))
 
     def find_truncated_answer():
-        gateway.search_until_complete(stored_vectors[0], **CHEAP_FIELDS)  # Keeps the budget low.
-        answer = gateway.search_vector(make_vector(1), limit=100, timeout_ms=next(timeouts_ms))
+        answer = gateway.search_vector(
+            make_vector(1), **EXPENSIVE_FIELDS, timeout_ms=next(timeouts_ms)
+        )
         is_truncated = answer["coverage"]["ranges"][0].get("reason") == "work_limit"
         has_cold_hit = any(hit["tier"] == "cold" for hit in answer["hits"])
         return answer if is_truncated and has_cold_hit else None

@@ -121,7 +121,7 @@ void add_recall_samples(const summary::RecallSummary& summary, const Labels& lab
                     "Samples of recall that failed.", labels);
   if (summary.sample_count == 0) return;
   output.add_sample("search_recall", summary.recall,
-                    "Recall@10 of sampled searches, against an exhaustive scan.", labels);
+                    "Recall@10 of sampled searches, against an exact search.", labels);
   output.add_sample("search_recall_standard_error", summary.standard_error,
                     "Standard error of kestrel_search_recall.", labels);
   output.add_sample("search_best_match_miss_ratio", summary.best_match_miss_rate,

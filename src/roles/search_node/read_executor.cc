@@ -83,7 +83,7 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
   if (search.has_max_uploaded_at_ms()) query.max_uploaded_at_ms = search.max_uploaded_at_ms();
   if (search.has_min_score()) query.min_score = search.min_score();
   if (search.effort() > 0) query.effort = search.effort();
-  query.is_exhaustive = search.is_exhaustive();
+  query.is_exhaustive = search.is_exhaustive() && search.goal() != pb::SEARCH_GOAL_EXACT_HITS;
   query.goal = convert_goal(search.goal());
   if (std::cmp_equal(search.max_base_distances_size(), query.max_base_distances.size()))
     std::ranges::copy(search.max_base_distances(), query.max_base_distances.begin());

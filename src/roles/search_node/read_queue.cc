@@ -27,8 +27,8 @@ constexpr int kLateDivisor = 20;
 // their timeout are refused. A backlog that drains sooner, such as after a stall, loses nothing.
 constexpr int kSheddingDivisor = 2;
 constexpr auto kOverloadDuration = 250ms;
-// A prediction below this multiple of the allowance stops no read.
-constexpr index::WorkUnits kPredictionMargin = 2;
+// A far query that is predicted to need no more than this is an ordinary search.
+constexpr index::WorkUnits kMaxOrdinaryPrediction = 8'000'000;
 
 bool has_waited(const ReadQueue::Entry& entry, int timeout_divisor, Clock::time_point now) {
   return now - entry.arrived_at > (entry.deadline - entry.arrived_at) / timeout_divisor;
@@ -115,8 +115,8 @@ void ReadQueue::charge_time(Entry& entry, Clock::duration cpu_time) {
 
 void ReadQueue::review_prediction(Entry& entry, index::WorkUnits search_work,
                                   Clock::time_point now) {
-  if (!entry.allowance || entry.stop_reason || search_work / kPredictionMargin <= *entry.allowance)
-    return;
+  if (!entry.allowance || entry.stop_reason || search_work <= kMaxOrdinaryPrediction) return;
+  entry.allowance = 0;
   if (!cpu_budget_.admit_expensive_search(std::chrono::nanoseconds(search_work),
                                           entry.deadline - now)) {
     entry.stop_reason = pb::TARGET_OUTCOME_WORK_LIMIT;

@@ -69,8 +69,8 @@ class ReadQueue {
   // none may run now, which can change with time alone: ask again after kRetryInterval.
   Entry* take_read(Clock::time_point now);
   void charge_time(Entry& entry, Clock::duration cpu_time);
-  // Sets the stop_reason of a started read if `search_work`, which is predicted for all nodes of
-  // its search, is far beyond its allowance and the thread cannot spare that much.
+  // If `search_work`, which is predicted for all nodes of a started read's search, is large, the
+  // read loses its allowance. It gets a stop_reason too if the thread cannot spare that much.
   void review_prediction(Entry& entry, index::WorkUnits search_work, Clock::time_point now);
   void remove_read(Entry& entry);
 

@@ -172,6 +172,14 @@ TEST_F(ReadQueueTest, UnderLoadPredictedExpensiveSearchesStopAtOnceAndLeaveTheCr
   EXPECT_LT(expensive.cpu_time / expensive.get_total_count(), 0.5ms);
 }
 
+TEST_F(ReadQueueTest, UnderLoadALargeAllowanceDoesNotAdmitPredictedExpensiveSearches) {
+  Stream ordinary{.rate = 3500};
+  Stream expensive{.cost = 20ms, .rate = 40, .allowance = 100'000'000, .declares_cost = true};
+  run_streams({&ordinary, &expensive});
+  EXPECT_EQ(ordinary.get_complete_share(), 1);
+  EXPECT_LT(expensive.cpu_time / expensive.get_total_count(), 0.5ms);
+}
+
 TEST_F(ReadQueueTest, PredictedExpensiveSearchesCompleteOnAnIdleThread) {
   Stream sequential{.cost = 250ms, .connection_count = 1, .declares_cost = true};
   run_streams({&sequential});

@@ -24,7 +24,7 @@ Status print_recall(const RecallArguments& arguments) {
 void add_recall_command(CLI::App& app) {
   auto arguments = std::make_shared<RecallArguments>();
   CLI::App* command =
-      app.add_subcommand("recall", "Measure each tier's recall@10 against an exhaustive scan");
+      app.add_subcommand("recall", "Measure each tier's recall@10 against an exact search");
   command->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
   command->add_flag("--json", arguments->is_json, "Print JSON");
   command->add_option("--timeout-s", arguments->options.timeout_s, "Stop sampling after this time")

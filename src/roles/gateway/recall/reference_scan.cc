@@ -46,6 +46,8 @@ ReferenceScan::ReferenceScan(const query::Topology& topology, const query::ReadS
   request_.set_work_allowance(0);
   pb::SearchOperation& search = *request_.mutable_search();
   search.set_goal(pb::SEARCH_GOAL_EXACT_HITS);
+  // This lowers the priority, and makes a node of release 0.4.0, which has no goals, scan every
+  // row.
   search.set_is_exhaustive(true);
   search.set_limit(kLimitFactor * limit_);
   search.set_min_score(spec.min_score.value_or(-1));
