@@ -52,6 +52,7 @@ are single runs on a loaded machine, and show only large effects.
 - [work-budget](work-budget.md): Bounding expensive searches
 - [local-replica](local-replica.md): Preferring the replica on the gateway's machine, and the gateway's wakeups
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries
+- [fixed-allowance](fixed-allowance.md): A work allowance that follows only the size of a tier
 - [read-scheduler](read-scheduler.md): One scheduler per core, and what counts as idle capacity
 - [cold-fibers](cold-fibers.md): Cold searches as fibers
 - [event-loop](event-loop.md): The event loop, batching and loop scaling
