@@ -6,9 +6,6 @@
 namespace kestrel::columns {
 namespace {
 
-// A longer list of values is tested run by run.
-constexpr std::size_t kMaxRangeCount = 8;
-
 // A sample ends once it has this many matches, or at the larger word count.
 constexpr std::size_t kSufficientMatchCount = 64;
 constexpr std::size_t kMinSampledWordCount = 8;
@@ -20,29 +17,6 @@ std::uint64_t mask_runs(std::size_t word_index, std::uint32_t first_run, std::ui
   if (word_index == first_run / kRunsPerWord) runs &= UINT64_MAX << first_run % kRunsPerWord;
   if (word_index == last_run / kRunsPerWord) runs &= UINT64_MAX >> (63 - last_run % kRunsPerWord);
   return runs;
-}
-
-// Returns those of `runs` whose magnitude is at least `bound`. Compares from the highest bit down,
-// and stops after a cache line that leaves no run undecided.
-std::uint64_t select_at_least(std::span<const Plane> planes, std::size_t word_index,
-                              std::uint64_t runs, std::uint64_t bound) {
-  if (bound == 0) return runs;
-  if (bound >> planes.size() != 0) return 0;
-  std::uint64_t greater_runs = 0;
-  for (std::size_t end = planes.size(); end > 0 && runs != 0;) {
-    const std::size_t begin = (end - 1) / kPlanesPerLine * kPlanesPerLine;
-    const Word* const line = planes[begin].words + word_index * planes[begin].stride;
-    for (; end > begin; --end) {
-      const std::uint64_t bits = line[end - 1 - begin].load(std::memory_order_acquire);
-      if ((bound >> (end - 1) & 1) != 0) {
-        runs &= bits;
-      } else {
-        greater_runs |= runs & bits;
-        runs &= ~bits;
-      }
-    }
-  }
-  return greater_runs | runs;
 }
 
 // Returns false if one of the tags has no plane.
@@ -75,103 +49,85 @@ AttributeMatcher::AttributeMatcher(const AttributeStore* store,
     may_columns_match_ &=
         condition.tests_tags ? add_tag_test(condition, column) : add_number_test(condition, column);
   }
-  std::ranges::stable_sort(number_tests_, {},
-                           [](const NumberTest& test) { return test.magnitude_planes.size(); });
+  std::ranges::stable_sort(integer_matchers_, {}, &IntegerMatcher::estimate_word_ns);
+  line_planes_ = required_planes_;
+  line_planes_.insert(line_planes_.end(), excluded_planes_.begin(), excluded_planes_.end());
+  for (const std::vector<Plane>& planes : alternative_planes_)
+    line_planes_.insert(line_planes_.end(), planes.begin(), planes.end());
+  for (const IntegerMatcher& matcher : integer_matchers_) matcher.append_line_planes(line_planes_);
 }
 
 bool AttributeMatcher::add_tag_test(const Condition& condition, const Column* column) {
   if (column != nullptr && column->get_kind() != AttributeKind::kTags) return false;
-  TagTest& test = tag_tests_.emplace_back();
-  append_tag_planes(condition.any_tags, column, test.any_planes);
-  append_tag_planes(condition.excluded_tags, column, test.excluded_planes);
-  const bool has_required = append_tag_planes(condition.all_tags, column, test.required_planes);
-  for (const auto* planes : {&test.any_planes, &test.required_planes, &test.excluded_planes})
-    line_planes_.insert(line_planes_.end(), planes->begin(), planes->end());
-  return has_required && (condition.any_tags == TagSet{} || !test.any_planes.empty());
+  if (condition.any_tags != TagSet{})
+    append_tag_planes(condition.any_tags, column, alternative_planes_.emplace_back());
+  append_tag_planes(condition.excluded_tags, column, excluded_planes_);
+  return append_tag_planes(condition.all_tags, column, required_planes_);
+}
+
+bool AttributeMatcher::add_boolean_test(const Condition& condition, const Column& column) {
+  const auto accepts_value = [&](std::uint32_t value) {
+    const AttributeWord word{static_cast<std::uint8_t>(condition.attribute),
+                             AttributeKind::kBoolean, 0, value};
+    return satisfies_conditions({&word, 1}, {&condition, 1});
+  };
+  const Plane is_true = column.get_plane(kFirstMagnitudePlane);
+  if (!accepts_value(0)) {
+    if (is_true.words != nullptr) required_planes_.push_back(is_true);
+    return is_true.words != nullptr && accepts_value(1);
+  }
+  required_planes_.push_back(column.get_plane(kIsSetPlane));
+  if (is_true.words != nullptr && !accepts_value(1)) excluded_planes_.push_back(is_true);
+  return true;
 }
 
 bool AttributeMatcher::add_number_test(const Condition& condition, const Column* column) {
-  if (column == nullptr || column->get_kind() == AttributeKind::kTags) return false;
-  NumberTest test{column->get_plane(kIsSetPlane), column->get_plane(kIsNegativePlane)};
-  if (test.is_set.words == nullptr) return false;
-  line_planes_.push_back(test.is_set);
-  for (std::size_t index = kFirstMagnitudePlane; index < column->get_plane_count(); ++index) {
-    if (test.magnitude_planes.size() % kPlanesPerLine == 0)
-      line_planes_.push_back(column->get_plane(index));
-    test.magnitude_planes.push_back(column->get_plane(index));
+  if (column == nullptr || column->get_kind() == AttributeKind::kTags ||
+      column->get_plane(kIsSetPlane).words == nullptr) {
+    return false;
   }
-  const auto add_range = [&](std::int32_t min, std::int32_t max) {
-    min = std::max(min, condition.min);
-    max = std::min(max, condition.max);
-    const auto convert = [](std::int32_t value) { return static_cast<std::uint32_t>(value); };
-    if (min > max) return;
-    if (max >= 0) test.ranges.push_back({convert(std::max(min, 0)), convert(max), false});
-    if (min < 0 && test.is_negative.words != nullptr)
-      test.ranges.push_back({~convert(std::min(max, -1)), ~convert(min), true});
-  };
-  if (condition.values.empty()) {
-    add_range(condition.min, condition.max);
-  } else if (condition.values.size() <= kMaxRangeCount) {
-    for (const std::int32_t value : condition.values) add_range(value, value);
-  } else {
-    add_range(condition.values.front(), condition.values.back());
-    test.values = condition.values;
-  }
-  return !number_tests_.emplace_back(std::move(test)).ranges.empty();
+  if (column->get_kind() == AttributeKind::kBoolean) return add_boolean_test(condition, *column);
+  integer_matchers_.emplace_back(*column, condition);
+  return true;
 }
 
-std::uint64_t AttributeMatcher::test_number(const NumberTest& test, std::size_t word_index,
-                                            std::uint64_t runs) {
-  runs &= test.is_set.load_word(word_index);
-  const std::uint64_t negative_runs =
-      test.is_negative.words != nullptr ? test.is_negative.load_word(word_index) : 0;
-  const std::span<const Plane> planes = test.magnitude_planes;
-  std::uint64_t selected = 0;
-  for (const MagnitudeRange& range : test.ranges) {
-    std::uint64_t candidates = runs & (range.is_negative ? negative_runs : ~negative_runs);
-    candidates &= ~select_at_least(planes, word_index, candidates, std::uint64_t{range.max} + 1);
-    selected |= select_at_least(planes, word_index, candidates, range.min);
+void AttributeMatcher::test_columns(std::size_t first_word, std::span<std::uint64_t> masks) const {
+  for (std::size_t word = first_word; std::uint64_t & runs : masks) {
+    if (!may_columns_match_) runs = 0;
+    for (const Plane& plane : required_planes_) runs &= plane.load_word(word);
+    for (const Plane& plane : excluded_planes_) runs &= ~plane.load_word(word);
+    for (const std::vector<Plane>& planes : alternative_planes_) {
+      std::uint64_t any_runs = 0;
+      for (const Plane& plane : planes) any_runs |= plane.load_word(word);
+      runs &= any_runs;
+    }
+    ++word;
   }
-  if (test.values.empty()) return selected;
-  for (std::uint64_t rest = selected; rest != 0; rest &= rest - 1) {
-    const int slot = std::countr_zero(rest);
-    std::uint32_t bits = 0;
-    for (std::size_t bit = 0; bit < planes.size(); ++bit)
-      bits |= static_cast<std::uint32_t>(planes[bit].load_word(word_index) >> slot & 1) << bit;
-    const auto value = static_cast<std::int32_t>((negative_runs >> slot & 1) != 0 ? ~bits : bits);
-    if (!std::ranges::binary_search(test.values, value)) selected ^= std::uint64_t{1} << slot;
-  }
-  return selected;
+  for (const IntegerMatcher& matcher : integer_matchers_) matcher.filter_runs(first_word, masks);
 }
 
-std::uint64_t AttributeMatcher::test_columns(std::size_t word_index, std::uint64_t runs) const {
-  if (!may_columns_match_) return 0;
-  for (const TagTest& test : tag_tests_) {
-    std::uint64_t any_runs = test.any_planes.empty() ? UINT64_MAX : 0;
-    for (const Plane& plane : test.any_planes) any_runs |= plane.load_word(word_index);
-    runs &= any_runs;
-    for (const Plane& plane : test.required_planes) runs &= plane.load_word(word_index);
-    for (const Plane& plane : test.excluded_planes) runs &= ~plane.load_word(word_index);
+void AttributeMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
+  std::array<std::uint64_t, IntegerMatcher::kMaxBatchWordCount> candidates;
+  for (std::size_t index = 0; index < masks.size(); ++index) candidates[index] = masks[index];
+  test_columns(first_word, masks);
+  for (std::size_t index = 0; index < masks.size(); ++index) {
+    const std::size_t word = first_word + index;
+    for (std::uint64_t changed =
+             candidates[index] & store_->find_changed_runs(word, read_position_);
+         changed != 0; changed &= changed - 1) {
+      const int slot = std::countr_zero(changed);
+      const auto values = store_->find_replaced_values(word * kRunsPerWord + slot, read_position_);
+      if (!values) continue;
+      masks[index] &= ~(std::uint64_t{1} << slot);
+      masks[index] |= std::uint64_t{satisfies_conditions(*values, conditions_)} << slot;
+    }
   }
-  for (const NumberTest& test : number_tests_) {
-    if (runs == 0) break;
-    runs = test_number(test, word_index, runs);
-  }
-  return runs;
 }
 
-std::uint64_t AttributeMatcher::select_runs(std::size_t word_index, std::uint64_t runs) const {
-  std::uint64_t selected = test_columns(word_index, runs);
-  for (std::uint64_t changed = runs & store_->find_changed_runs(word_index, read_position_);
-       changed != 0; changed &= changed - 1) {
-    const int slot = std::countr_zero(changed);
-    const auto values =
-        store_->find_replaced_values(word_index * kRunsPerWord + slot, read_position_);
-    if (!values) continue;
-    selected &= ~(std::uint64_t{1} << slot);
-    selected |= std::uint64_t{satisfies_conditions(*values, conditions_)} << slot;
-  }
-  return selected;
+[[gnu::flatten]] bool AttributeMatcher::matches_run(std::uint32_t run_index) const {
+  std::uint64_t runs = std::uint64_t{1} << run_index % kRunsPerWord;
+  filter_runs(run_index / kRunsPerWord, {&runs, 1});
+  return runs != 0;
 }
 
 void AttributeMatcher::prefetch_values(std::uint32_t row_index) const {
@@ -197,9 +153,10 @@ float AttributeMatcher::estimate_share(RowRange rows) const {
     const std::size_t word_index =
         first_run / kRunsPerWord +
         (word_count <= kMinSampledWordCount ? step : fraction * word_count >> 32);
-    const std::uint64_t runs = mask_runs(word_index, first_run, last_run);
+    std::uint64_t runs = mask_runs(word_index, first_run, last_run);
     run_count += std::popcount(runs);
-    match_count += std::popcount(select_runs(word_index, runs));
+    filter_runs(word_index, {&runs, 1});
+    match_count += std::popcount(runs);
   }
   const double covered_share = std::max<double>(match_count, 0.5) / run_count;
   const double row_count =
@@ -217,11 +174,18 @@ void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& ro
     const std::uint32_t first_run = run_map.find_run(covered.begin);
     const std::uint32_t last_run = run_map.find_run(covered.end - 1);
     std::vector<std::uint32_t> run_indexes;
-    for (std::uint32_t word = first_run / kRunsPerWord; word <= last_run / kRunsPerWord; ++word) {
-      for (std::uint64_t runs = select_runs(word, mask_runs(word, first_run, last_run)); runs != 0;
-           runs &= runs - 1) {
-        run_map.prefetch_run(
-            run_indexes.emplace_back(word * kRunsPerWord + std::countr_zero(runs)));
+    std::array<std::uint64_t, IntegerMatcher::kMaxBatchWordCount> masks;
+    const std::size_t end_word = last_run / kRunsPerWord + 1;
+    for (std::size_t first = first_run / kRunsPerWord; first < end_word; first += masks.size()) {
+      const std::size_t word_count = std::min(masks.size(), end_word - first);
+      for (std::size_t index = 0; index < word_count; ++index)
+        masks[index] = mask_runs(first + index, first_run, last_run);
+      filter_runs(first, {masks.data(), word_count});
+      for (std::size_t index = 0; index < word_count; ++index) {
+        for (std::uint64_t runs = masks[index]; runs != 0; runs &= runs - 1) {
+          run_indexes.push_back((first + index) * kRunsPerWord + std::countr_zero(runs));
+          run_map.prefetch_run(run_indexes.back());
+        }
       }
     }
     for (const std::uint32_t run : run_indexes) append_range(run_map.find_rows(run, covered));
@@ -231,15 +195,10 @@ void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& ro
 
 std::uint64_t AttributeMatcher::estimate_scan_ns(RowRange rows) const {
   constexpr std::uint64_t kWordNs = 4;
-  constexpr std::uint64_t kPlanesPerNs = 2;
-  constexpr std::uint64_t kListedValueNs = 30;
   const std::uint32_t covered_end = std::clamp(row_count_, rows.begin, rows.end);
   if (rows.begin == covered_end) return 0;
   std::uint64_t word_ns = kWordNs + line_planes_.size();
-  for (const NumberTest& test : number_tests_) {
-    word_ns += test.ranges.size() * test.magnitude_planes.size() / kPlanesPerNs +
-               (test.values.empty() ? 0 : kRunsPerWord * kListedValueNs);
-  }
+  for (const IntegerMatcher& matcher : integer_matchers_) word_ns += matcher.estimate_word_ns();
   const RunMap& run_map = store_->get_runs();
   return word_ns * count_words(run_map.find_run(covered_end - 1) - run_map.find_run(rows.begin));
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "index/columns/attribute_store.h"
-#include "index/columns/condition.h"
+#include "index/columns/integer_matcher.h"
 
 namespace kestrel::columns {
 
@@ -15,8 +15,7 @@ class AttributeMatcher {
 
   bool matches_row(std::uint32_t row_index) const {
     if (row_index >= row_count_) return matches_unset_;
-    const std::uint32_t run_index = store_->get_runs().find_run(row_index);
-    return select_runs(run_index / kRunsPerWord, std::uint64_t{1} << run_index % kRunsPerWord) != 0;
+    return matches_run(store_->get_runs().find_run(row_index));
   }
   // matches_row has two dependent stages of cache misses. Call these in turn, some time apart.
   void prefetch_run_index(std::uint32_t row_index) const {
@@ -32,35 +31,14 @@ class AttributeMatcher {
   std::uint64_t estimate_scan_ns(RowRange rows) const;
 
  private:
-  struct TagTest {
-    std::vector<Plane> any_planes;  // Empty if the test needs none.
-    std::vector<Plane> required_planes;
-    std::vector<Plane> excluded_planes;
-  };
-
-  // Inclusive bounds on the magnitudes of the values with one sign.
-  struct MagnitudeRange {
-    std::uint32_t min;
-    std::uint32_t max;
-    bool is_negative;
-  };
-
-  struct NumberTest {
-    Plane is_set;
-    Plane is_negative;
-    std::vector<Plane> magnitude_planes;   // The lowest bit first.
-    std::vector<MagnitudeRange> ranges;    // The value must lie in one of them,
-    std::span<const std::int32_t> values;  // and be among these, unless there are none.
-  };
-
-  // Both return false if no run can pass.
+  // These three return false if no run can pass.
   bool add_tag_test(const Condition& condition, const Column* column);
+  bool add_boolean_test(const Condition& condition, const Column& column);
   bool add_number_test(const Condition& condition, const Column* column);
-  // These return those of `runs`, a mask of the word's 64 runs, that pass.
-  std::uint64_t select_runs(std::size_t word_index, std::uint64_t runs) const;
-  std::uint64_t test_columns(std::size_t word_index, std::uint64_t runs) const;
-  static std::uint64_t test_number(const NumberTest& test, std::size_t word_index,
-                                   std::uint64_t runs);
+  bool matches_run(std::uint32_t run_index) const;
+  // Like IntegerMatcher::filter_runs, for all conditions at the read position.
+  void filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const;
+  void test_columns(std::size_t first_word, std::span<std::uint64_t> masks) const;
 
   const AttributeStore* store_;
   std::span<const Condition> conditions_;
@@ -68,9 +46,11 @@ class AttributeMatcher {
   std::uint32_t row_count_;  // Later rows have no values at read_position_.
   bool matches_unset_;
   bool may_columns_match_ = true;
-  std::vector<TagTest> tag_tests_;
-  std::vector<NumberTest> number_tests_;  // The narrowest first.
-  std::vector<Plane> line_planes_;        // One for each cache line that a test of a run may read.
+  std::vector<Plane> required_planes_;
+  std::vector<Plane> excluded_planes_;
+  std::vector<std::vector<Plane>> alternative_planes_;  // A run needs one of each list.
+  std::vector<IntegerMatcher> integer_matchers_;        // The cheapest first.
+  std::vector<Plane> line_planes_;  // One for each cache line that a test of a run may read.
 };
 
 }  // namespace kestrel::columns

@@ -144,6 +144,8 @@ Status load_store(std::string_view bytes, AttributeStore& store) {
     const auto stored = read_element<PlaneHeader>(bytes);
     const Plane plane =
         store.create_column(stored.attribute, stored.kind).create_plane(stored.plane_index);
+    if (plane.stride > 1 && (stored.plane_index - kFirstMagnitudePlane) % plane.stride == 0)
+      simd::advise_huge_pages(plane.words, word_count * plane.stride * sizeof(Word));
     for (std::size_t word = 0; word < word_count; ++word) {
       plane.words[word * plane.stride].store(read_element<std::uint64_t>(bytes, 1 + word),
                                              std::memory_order_relaxed);

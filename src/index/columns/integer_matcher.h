@@ -1,0 +1,51 @@
+// A condition on an integer column, which tests 64 runs at a time.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "index/columns/column.h"
+#include "index/columns/condition.h"
+
+namespace kestrel::columns {
+
+// Borrows its arguments. The const methods are thread-safe.
+class IntegerMatcher {
+ public:
+  static constexpr std::size_t kMaxBatchWordCount = 128;
+
+  // `column` must hold integers, and have had a value.
+  IntegerMatcher(const Column& column, const Condition& condition);
+
+  // Removes the runs that fail from `masks`, where masks[i] has a bit for each run of the word
+  // first_word + i. Takes at most kMaxBatchWordCount masks.
+  void filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const;
+
+  // One plane for each cache line that the test of a run may read.
+  void append_line_planes(std::vector<Plane>& planes) const;
+  std::uint64_t estimate_word_ns() const;
+
+ private:
+  // Inclusive bounds on the magnitudes of the values with one sign.
+  struct MagnitudeRange {
+    std::uint32_t min;
+    std::uint32_t max;
+    bool is_negative;
+  };
+
+  void add_range(std::int32_t min, std::int32_t max);
+  void filter_range(const MagnitudeRange& range, std::size_t first_word,
+                    std::span<std::uint64_t> masks) const;
+  std::uint64_t select_listed_values(std::size_t word_index, std::uint64_t runs) const;
+  std::uint64_t load_negative_runs(std::size_t word_index) const {
+    return is_negative_.words != nullptr ? is_negative_.load_word(word_index) : 0;
+  }
+
+  Plane is_set_;
+  Plane is_negative_;
+  std::size_t bit_count_;                          // Of the magnitudes.
+  absl::InlinedVector<Word*, 4> lines_;            // Of each 8 planes, the lowest bits first.
+  absl::InlinedVector<MagnitudeRange, 2> ranges_;  // The value must lie in one of them,
+  std::span<const std::int32_t> values_;           // and be among these, unless there are none.
+};
+
+}  // namespace kestrel::columns
