@@ -2,24 +2,18 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <cmath>
 #include <numeric>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "index/cold/search/cold_segment.h"
+#include "index/columns/store_file.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
 
 namespace kestrel::search_cost {
 namespace {
 
-enum Attribute : std::uint8_t { kPrice, kMinOrder, kInStock, kRegion };
-
 constexpr ProductId kNoProduct = UINT64_MAX;
-
-// From 1 to 1,100 euros, in cents.
-std::int32_t compute_price(double quantile) { return std::lround(100 * std::exp(7 * quantile)); }
 
 // Returns the regions by ascending distance.
 std::array<std::uint32_t, kRegionCount> rank_regions(std::span<const Vector> centers,
@@ -33,15 +27,10 @@ std::array<std::uint32_t, kRegionCount> rank_regions(std::span<const Vector> cen
   return regions;
 }
 
-// 80% are in stock, and 62.5% have a minimum order of at most 100.
 AttributeValues make_values(ProductId product_id, std::uint32_t region) {
-  constexpr std::array<std::uint32_t, 8> kMinOrders = {1, 6, 12, 50, 100, 200, 500, 1000};
-  const std::uint64_t hash = mix_bits(~product_id);
-  const auto price = static_cast<std::uint32_t>(compute_price((hash >> 32) * 0x1p-32));
-  return {{kPrice, AttributeKind::kInteger, 0, price},
-          {kMinOrder, AttributeKind::kInteger, 0, kMinOrders[hash % 8]},
-          {kInStock, AttributeKind::kBoolean, 0, mix_bits(hash) % 5 != 0 ? 1U : 0U},
-          {kRegion, AttributeKind::kTags, 0, 1U << region}};
+  synthetic::ProductValues values(product_id);
+  values.color = region;
+  return values.pack_words();
 }
 
 // Returns kNoProduct for padding rows.
@@ -82,12 +71,14 @@ Result<RowAttributes> RowAttributes::create(const index::SegmentIndex& index, bo
       regions[row] = rank_regions(region_centers, photo)[0];
     }
   });
-  auto store = std::make_unique<columns::AttributeStore>(ids.size());
+  columns::AttributeStore built(ids.size());
   AttributeValues values;
   for (std::size_t row = 0; row < ids.size(); ++row) {
     if (!continues_product(row)) values = make_values(ids[row], regions[row]);
-    store->append_row(continues_product(row), values);
+    built.append_row(continues_product(row), values);
   }
+  auto store = std::make_unique<columns::AttributeStore>(ids.size());
+  RETURN_IF_ERROR(columns::load_store(columns::encode_store(built, 0), *store));
   const absl::flat_hash_set<ProductId> distinct_ids(ids.begin(), ids.end());
   return RowAttributes{std::move(store), std::move(region_centers), distinct_ids.size()};
 }
@@ -97,9 +88,10 @@ std::vector<columns::Condition> RowAttributes::make_conditions(std::string_view 
   const std::string_view kind = name.substr(0, name.find('-'));
   std::vector<columns::Condition> conditions;
   if (kind == "combined") {
-    conditions = {{.attribute = kMinOrder, .max = 100}, {.attribute = kInStock, .min = 1}};
+    conditions = {{.attribute = synthetic::kMinOrder, .max = 100},
+                  {.attribute = synthetic::kInStock, .min = 1}};
   } else if (kind == "elsewhere") {
-    conditions = {{.attribute = kRegion, .tests_tags = true}};
+    conditions = {{.attribute = synthetic::kColors, .tests_tags = true}};
     const auto regions = rank_regions(region_centers, query);
     for (std::size_t rank = 0; rank < kRegionCount / 2; ++rank)
       conditions[0].excluded_tags[0] |= 1U << regions[rank];
@@ -108,9 +100,9 @@ std::vector<columns::Condition> RowAttributes::make_conditions(std::string_view 
   }
   const double share =
       std::stod(std::string(name.substr(kind.size() + 1))) / 100 / (conditions.empty() ? 1 : 0.5);
-  conditions.push_back({.attribute = kPrice,
-                        .min = compute_price(0.5 - share / 2),
-                        .max = compute_price(0.5 + share / 2)});
+  const synthetic::PriceRange prices = synthetic::make_price_range(share);
+  conditions.push_back(
+      {.attribute = synthetic::kPriceCents, .min = prices.min_cents, .max = prices.max_cents});
   return conditions;
 }
 

@@ -7,10 +7,11 @@
 #include "index/columns/condition.h"
 #include "index/common/segment_index.h"
 #include "tools/synthetic/embedding.h"
+#include "tools/synthetic/product_values.h"
 
 namespace kestrel::search_cost {
 
-inline constexpr std::size_t kRegionCount = 16;
+inline constexpr std::size_t kRegionCount = synthetic::kColorCount;
 
 // A product's tag is its region: the nearest of `region_centers` to its first photo. The other
 // values are independent of its photos.

@@ -70,6 +70,25 @@ def test_mixed_peak_checks_every_class(cluster):
     assert restricted_count / total_count == pytest.approx(0.047, abs=0.02)
 
 
+def test_mixed_peak_with_attributes_checks_prices_and_filters(start_cluster):
+    cluster = start_cluster()
+    cluster.run_cli("import", "--synthetic", f"0:{IMAGE_COUNT}", "--with-attributes")
+    command = [*make_command(cluster, duration_s=5), "--mixed", "--with-attributes"]
+
+    def run_peak():
+        result = subprocess.run([*command, "--cold-share=0.5"], capture_output=True, timeout=300)
+        return json.loads(result.stdout)
+
+    report = run_peak()
+    assert report["violations"]["total"] == 0, report["violation_examples"]
+    assert report["writes"]["rejected"] == 0
+    for name in ("hot_filtered", "all_filtered"):
+        assert report["searches"][name]["recall"] >= 0.9, name
+
+    cluster.gateway.change_attributes("product", range(0, 4000, 7), set={"price_cents": 1})
+    assert run_peak()["violations"]["wrong_hit"] > 0
+
+
 def test_items_that_the_model_hides_fail_the_run(cluster):
     changes = [{"merchant_id": merchant_id, "mode": "public"} for merchant_id in range(1, 1001)]
     cluster.gateway.send_request("POST", "/v1/merchants/visibility", {"changes": changes})

@@ -59,6 +59,18 @@ void add_bench_command(CLI::App& app) {
   add_number("--merchant-share", options->mix.named_merchant_share, 0, 1,
              "Share of searches that name 1 to 20 merchants")
       ->excludes(mixed);
+  CLI::Option* attributes =
+      command->add_flag("--with-attributes", options->has_attributes, "As in the import");
+  CLI::Option* filtered_share = add_number("--filtered-share", options->mix.filtered_share, 0, 1,
+                                           "Share of searches with a range of prices")
+                                    ->needs(attributes)
+                                    ->excludes(mixed);
+  add_number("--filter-percent", options->mix.filter_percent, 0, 100,
+             "Percentage of the products in that range; 0 mixes 50, 5, 1 and 0.1")
+      ->needs(filtered_share);
+  CLI::Option* price_rate = add_number("--price-change-rate", options->price_change_rate, 0, 1e7,
+                                       "Price changes per second")
+                                ->needs(attributes);
   add_number("--upload-rate", options->upload_rate, 0, 1e7, "Uploaded images per second");
   add_number("--upload-batch", options->upload_batch_size, 1, 1000, "Images per upload request");
   add_number("--change-scale", options->change_scale, 0, 1000,
@@ -78,7 +90,13 @@ void add_bench_command(CLI::App& app) {
   command->add_flag("--find-max-rate", options->finds_max_rate,
                     "Repeat the run to find the highest passing rate, starting at --search-rate");
   command->add_flag("--json", options->prints_json, "Print the report as JSON");
-  set_action(*command, [options] { return run_bench(*options); });
+  set_action(*command, [options, mixed, price_rate] {
+    if (options->has_attributes && mixed->count() > 0) {
+      options->mix.filtered_share = load::kMixedFilteredShare;
+      if (price_rate->count() == 0) options->price_change_rate = load::kMixedPriceChangeRate;
+    }
+    return run_bench(*options);
+  });
 }
 
 void add_bench_worker_command(CLI::App& app) {

@@ -20,6 +20,7 @@ struct ImportArguments {
   std::string shard = "0/1";
   bulk_import::ImportOptions options{.thread_count = config::get_core_count()};
   import_file::FileSourceOptions files;
+  bool has_synthetic_attributes = false;
   bool should_abort = false;
   bool is_dry_run = false;
   bool sends_uploads = false;
@@ -55,7 +56,7 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(
     RETURN_IF_ERROR(import_file::add_export_files(arguments.export_directories, files));
   } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
     return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days,
-                                              arguments.corpus);
+                                              arguments.corpus, arguments.has_synthetic_attributes);
   }
   return import_file::open_file_source(std::move(files));
 }
@@ -108,6 +109,10 @@ void add_import_command(CLI::App& app) {
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
   add_corpus_option(*command, arguments->corpus)->needs(source->get_option("--synthetic"));
+  command
+      ->add_flag("--with-attributes", arguments->has_synthetic_attributes,
+                 "Give the synthetic products a price, a minimum order, a stock flag and a color")
+      ->needs(source->get_option("--synthetic"));
   command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();
   command->add_option("--threads", arguments->options.thread_count, "Threads that prepare rows")
       ->check(CLI::Range(1, 1024))

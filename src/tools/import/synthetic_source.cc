@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "cluster/manifest/reservation.h"
 #include "tools/synthetic/merchant_rules.h"
+#include "tools/synthetic/product_values.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -25,10 +26,11 @@ struct ImageRange {
 
 class SyntheticReader final : public BlockReader {
  public:
-  SyntheticReader(const ImageRange& range, synthetic::Corpus corpus, std::size_t file_index,
-                  TimeMs end_time_ms)
+  SyntheticReader(const ImageRange& range, synthetic::Corpus corpus, bool has_attributes,
+                  std::size_t file_index, TimeMs end_time_ms)
       : range_(range),
         corpus_(corpus),
+        has_attributes_(has_attributes),
         first_time_ms_(end_time_ms - range.span_ms),
         next_index_(file_index * kRowsPerFile),
         end_index_(std::min(next_index_ + kRowsPerFile, range.row_count)) {}
@@ -42,18 +44,23 @@ class SyntheticReader final : public BlockReader {
 
  private:
   Status generate_rows(std::uint64_t index, std::span<ImageRow> rows,
-                       AttributeTable& /*attributes*/) const {
+                       AttributeTable& attributes) const {
     for (ImageRow& row : rows) {
       const auto offset_ms =
           static_cast<TimeMs>(absl::uint128(index) * range_.span_ms / range_.row_count);
       row = synthetic::make_image_row(range_.first_id + index++, 0, first_time_ms_ + offset_ms,
                                       corpus_);
+      if (!has_attributes_) continue;
+      const AttributeValues values = synthetic::ProductValues(row.product_id).pack_words();
+      row.attribute_id = attributes.add_values(values);
+      row.position = compute_checksum(view_array_bytes(values));
     }
     return {};
   }
 
   const ImageRange range_;
   const synthetic::Corpus corpus_;
+  const bool has_attributes_;
   const TimeMs first_time_ms_;
   std::uint64_t next_index_;
   const std::uint64_t end_index_;
@@ -61,8 +68,11 @@ class SyntheticReader final : public BlockReader {
 
 class SyntheticSource final : public RowSource {
  public:
-  SyntheticSource(const ImageRange& range, synthetic::Corpus corpus)
-      : range_(range), corpus_(corpus) {}
+  SyntheticSource(const ImageRange& range, synthetic::Corpus corpus, bool has_attributes)
+      : range_(range), corpus_(corpus), has_attributes_(has_attributes) {
+    if (has_attributes)
+      state_.schema = std::make_shared<attributes::Schema>(synthetic::make_product_schema());
+  }
 
   std::vector<std::uint64_t> get_file_sizes() const override {
     std::vector<std::uint64_t> sizes;
@@ -73,12 +83,14 @@ class SyntheticSource final : public RowSource {
   }
 
   std::uint64_t get_signature() const override {
-    return compute_checksum(view_object_bytes(range_), static_cast<std::uint64_t>(corpus_));
+    return compute_checksum(view_object_bytes(range_), static_cast<std::uint64_t>(corpus_)) +
+           (has_attributes_ ? 1 : 0);
   }
 
   Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
                                                  TimeMs start_time_ms) const override {
-    return std::make_unique<SyntheticReader>(range_, corpus_, file_index, start_time_ms);
+    return std::make_unique<SyntheticReader>(range_, corpus_, has_attributes_, file_index,
+                                             start_time_ms);
   }
 
   std::string describe_row(RowLocation location) const override {
@@ -89,23 +101,25 @@ class SyntheticSource final : public RowSource {
   const CatalogState& get_catalog_state() const override { return state_; }
 
   std::optional<std::string> get_fingerprint() const override {
-    return fmt::format("synthetic {}:{} span_ms={}{}", range_.first_id,
+    return fmt::format("synthetic {}:{} span_ms={}{}{}", range_.first_id,
                        range_.first_id + range_.row_count, range_.span_ms,
-                       corpus_ == synthetic::Corpus::kTrained ? " corpus=trained" : "");
+                       corpus_ == synthetic::Corpus::kTrained ? " corpus=trained" : "",
+                       has_attributes_ ? " attributes" : "");
   }
 
  private:
   const ImageRange range_;
   const synthetic::Corpus corpus_;
-  const CatalogState state_{.writes = synthetic::make_merchant_rule_writes(),
-                            .keeps_existing_rules = true};
+  const bool has_attributes_;
+  CatalogState state_{.writes = synthetic::make_merchant_rule_writes(),
+                      .keeps_existing_rules = true};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_range,
-                                                         double span_days,
-                                                         synthetic::Corpus corpus) {
+                                                         double span_days, synthetic::Corpus corpus,
+                                                         bool has_attributes) {
   const std::vector<std::string> bounds = absl::StrSplit(id_range, ':');
   ImageId first_id = 0;
   ImageId end_id = 0;
@@ -123,7 +137,8 @@ Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_r
                       kMaxSpanDays);
   }
   return std::make_unique<SyntheticSource>(
-      ImageRange{first_id, end_id - first_id, convert_days_to_ms(span_days)}, corpus);
+      ImageRange{first_id, end_id - first_id, convert_days_to_ms(span_days)}, corpus,
+      has_attributes);
 }
 
 }  // namespace kestrel::bulk_import

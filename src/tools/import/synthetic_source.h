@@ -11,6 +11,6 @@ namespace kestrel::bulk_import {
 // evenly over the `span_days` before the import's start.
 Result<std::unique_ptr<RowSource>> make_synthetic_source(
     const std::string& id_range, double span_days,
-    synthetic::Corpus corpus = synthetic::Corpus::kReference);
+    synthetic::Corpus corpus = synthetic::Corpus::kReference, bool has_attributes = false);
 
 }  // namespace kestrel::bulk_import

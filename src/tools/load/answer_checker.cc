@@ -52,14 +52,20 @@ bool must_fill_result(const CatalogModel& model, const AnsweredSearch& answered)
                                             ? kSufficientProductsPerRestrictedHit
                                             : kSufficientProductsPerHit;
   return !answered.answer.is_partial && search.merchant_ids.empty() &&
-         model.count_intact_products(answered.get_after_position()) >=
-             products_per_hit * static_cast<std::int64_t>(search.get_limit());
+         model.count_intact_products(answered.get_after_position()) * search.price_share >=
+             products_per_hit * search.get_limit();
 }
 
 bool affects_image(const CatalogWrite& write, ImageId image_id) {
   switch (write.kind) {
     case WriteKind::kUpload:
       return image_id >= write.subject && image_id < write.subject + write.argument;
+    case WriteKind::kChangePrices:
+      for (std::uint64_t index = 0; index < kPriceChangesPerWrite; ++index) {
+        if (get_price_change(write, index).product_id == synthetic::get_product_id(image_id))
+          return true;
+      }
+      return false;
     case WriteKind::kDelete:
       return write.subject == image_id;
     case WriteKind::kDelist:
@@ -105,6 +111,13 @@ std::optional<Violation> find_hit_violation(const CatalogModel& model,
       hit.merchant_id != synthetic::get_merchant_id(hit.image_id) ||
       !search.includes_merchant(hit.merchant_id) || std::abs(hit.score - score) > kScoreTolerance) {
     return make_violation(ViolationKind::kWrongHit, "the product, merchant or score is wrong");
+  }
+  if (!model.get_corpus().has_attributes) return std::nullopt;
+  const std::int32_t price_cents = model.get_price(hit.product_id, answer.as_of_position);
+  if (hit.price_cents != price_cents || !search.includes_price(price_cents)) {
+    return make_violation(
+        ViolationKind::kWrongHit,
+        fmt::format("price_cents={} is not {}, or fails the filter", hit.price_cents, price_cents));
   }
   return std::nullopt;
 }

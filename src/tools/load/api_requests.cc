@@ -32,15 +32,30 @@ HttpRequest make_list_request(std::string path, std::string_view field,
 }
 
 HttpRequest make_upload_request(ImageId first_image_id, std::uint64_t image_count,
-                                synthetic::Corpus corpus) {
+                                const ImportedCorpus& corpus) {
   std::vector<std::string> images;
   for (ImageId image_id = first_image_id; image_id < first_image_id + image_count; ++image_id) {
-    images.push_back(fmt::format(
-        R"({{"image_id":"{}","product_id":"{}","merchant_id":"{}","vector":[{}]}})", image_id,
-        synthetic::get_product_id(image_id), synthetic::get_merchant_id(image_id),
-        format_components(synthetic::embed_image(image_id, corpus))));
+    const ProductId product_id = synthetic::get_product_id(image_id);
+    const std::string attributes =
+        corpus.has_attributes
+            ? R"(,"attributes":)" + synthetic::ProductValues(product_id).format_json()
+            : "";
+    images.push_back(
+        fmt::format(R"({{"image_id":"{}","product_id":"{}","merchant_id":"{}","vector":[{}]{}}})",
+                    image_id, product_id, synthetic::get_merchant_id(image_id),
+                    format_components(corpus.embed_image(image_id)), attributes));
   }
   return make_list_request("/v1/images", "images", images);
+}
+
+HttpRequest make_price_request(const CatalogWrite& write) {
+  std::vector<std::string> changes;
+  for (std::uint64_t index = 0; index < kPriceChangesPerWrite; ++index) {
+    const PriceChange change = get_price_change(write, index);
+    changes.push_back(fmt::format(R"({{"product_id":"{}","set":{{"price_cents":{}}}}})",
+                                  change.product_id, change.price_cents));
+  }
+  return make_list_request("/v1/products/attributes", "changes", changes);
 }
 
 std::string format_rule_field(const CatalogWrite& write) {
@@ -70,17 +85,24 @@ HttpRequest make_search_request(const Search& search, std::string_view extra_fie
   if (!search.merchant_ids.empty()) {
     fmt::format_to(output, R"(,"merchant_ids":{})", search.merchant_ids);
   }
+  if (search.kind == SearchKind::kFiltered) {
+    const synthetic::PriceRange prices = synthetic::make_price_range(search.price_share);
+    fmt::format_to(output, R"(,"filter":{{"price_cents":{{"gte":{},"lte":{}}}}})", prices.min_cents,
+                   prices.max_cents);
+  }
   fmt::format_to(output, R"(,"buyer":{{"id":"{}","region":"{}"}},"tiers":"{}"{}}})",
                  search.buyer_id, synthetic::get_buyer_region(search.buyer_id),
                  search.includes_cold ? "all" : "hot", extra_fields);
   return {"POST", "/v1/search", std::move(body)};
 }
 
-HttpRequest make_write_request(const CatalogWrite& write, synthetic::Corpus corpus) {
+HttpRequest make_write_request(const CatalogWrite& write, const ImportedCorpus& corpus) {
   const std::string subject = fmt::format(R"("{}")", write.subject);
   switch (write.kind) {
     case WriteKind::kUpload:
       return make_upload_request(write.subject, write.argument, corpus);
+    case WriteKind::kChangePrices:
+      return make_price_request(write);
     case WriteKind::kDelete:
       return make_list_request("/v1/images/delete", "image_ids", {subject});
     case WriteKind::kDelist:

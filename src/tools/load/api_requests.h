@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/proto/record.pb.h"
-#include "tools/load/catalog_write.h"
+#include "tools/load/catalog_model.h"
 #include "tools/load/gateway_client.h"
 #include "tools/load/search_answer.h"
 #include "tools/synthetic/embedding.h"
@@ -11,7 +11,7 @@ namespace kestrel::load {
 
 // `extra_fields` is empty, or JSON members that each start with a comma.
 HttpRequest make_search_request(const Search& search, std::string_view extra_fields = "");
-HttpRequest make_write_request(const CatalogWrite& write, synthetic::Corpus corpus);
+HttpRequest make_write_request(const CatalogWrite& write, const ImportedCorpus& corpus);
 // Encodes the modes, approvals, blocks and excluded regions of `rules`.
 HttpRequest make_rules_request(const pb::VisibilityChanges& rules);
 

@@ -24,7 +24,8 @@ Status write_merchant_rules(ClusterApi& api, const std::vector<pb::Write>& write
   return {};
 }
 
-Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file, synthetic::Corpus corpus) {
+Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file,
+                              const ImportedCorpus& corpus) {
   for (std::size_t index = 0; index < state_file.get_writes().size(); ++index) {
     if (state_file.get_writes()[index].outcome != kOutcomeUnknown) continue;
     HttpRequest request = make_write_request(state_file.get_writes()[index].write, corpus);
@@ -117,9 +118,11 @@ Result<std::unique_ptr<BenchContext>> open_bench_context(const BenchOptions& opt
     RETURN_IF_ERROR(write_merchant_rules(api, synthetic::make_restriction_writes()));
     std::this_thread::sleep_for(kFreshnessBound);
   }
-  RETURN_IF_ERROR(resolve_unknown_writes(api, state_file, options.corpus));
-  ASSIGN_OR_RETURN(const ImportedCorpus corpus,
+  RETURN_IF_ERROR(resolve_unknown_writes(
+      api, state_file, {.kind = options.corpus, .has_attributes = options.has_attributes}));
+  ASSIGN_OR_RETURN(ImportedCorpus corpus,
                    locate_corpus(api, state_file, options.imported_image_count, options.corpus));
+  corpus.has_attributes = options.has_attributes;
   return std::make_unique<BenchContext>(access, std::move(state_file), corpus);
 }
 

@@ -15,8 +15,13 @@ struct SearchMix {
   double max_limit_share = 0;
   double image_id_share = 0;
   double random_vector_share = 0;
+  double filtered_share = 0;
+  double filter_percent = 0;  // Of the products that pass. 0 draws 50, 5, 1 or 0.1 for each search.
 };
 inline constexpr SearchMix kMixedPeak = {0.05, 0.02, 0.01, 0.01, 0.02};
+// What the mixed peak adds if the products have attributes.
+inline constexpr double kMixedFilteredShare = 0.05;
+inline constexpr double kMixedPriceChangeRate = 500;
 
 // The options of `kestrel bench`. The defaults are the evening peak workload.
 struct BenchOptions {
@@ -26,6 +31,7 @@ struct BenchOptions {
   std::string state_file;
   std::uint64_t imported_image_count = 0;
   synthetic::Corpus corpus = synthetic::Corpus::kReference;
+  bool has_attributes = false;
 
   double duration_s = 60;
   double warmup_s = 2;
@@ -36,6 +42,7 @@ struct BenchOptions {
   std::uint64_t upload_batch_size = 4;
   // Multiplies the rates of deletes, delistings, relistings and rule changes.
   double change_scale = 1;
+  double price_change_rate = 0;  // Products per second.
   std::uint64_t handoff_image_count = 0;
 
   std::size_t recall_sample_count = 1000;  // For each tier. Smaller classes get at most a quarter.

@@ -46,6 +46,12 @@ void CatalogModel::add_write(const CatalogWrite& write, LogPosition position,
   if (write.kind == WriteKind::kUpload) {
     uploads_by_last_image_id_[write.subject + write.argument - 1] = {write.subject,
                                                                      position - write.argument + 1};
+  } else if (write.kind == WriteKind::kChangePrices) {
+    for (std::uint64_t index = 0; index < kPriceChangesPerWrite; ++index) {
+      const PriceChange change = get_price_change(write, index);
+      changed_prices_[{change.product_id, position - kPriceChangesPerWrite + 1 + index}] =
+          change.price_cents;
+    }
   } else {
     add_flag_change(write, position);
   }
@@ -81,6 +87,13 @@ ImageState CatalogModel::get_image_state(ImageId image_id, BuyerId buyer_id,
       is_set(WriteKind::kExcludeRegion, merchant_id, region_index) ||
       (is_approved_only(merchant_id) && !is_set(WriteKind::kApproveBuyer, merchant_id, buyer_id));
   return {is_hidden ? Visibility::kHidden : Visibility::kVisible, *position};
+}
+
+std::int32_t CatalogModel::get_price(ProductId product_id, LogPosition as_of_position) const {
+  const std::shared_lock lock(mutex_);
+  auto entry = changed_prices_.upper_bound({product_id, as_of_position});
+  const bool is_changed = entry != changed_prices_.begin() && (--entry)->first.first == product_id;
+  return is_changed ? entry->second : synthetic::draw_price(product_id);
 }
 
 bool CatalogModel::is_visible_since(ImageId image_id, BuyerId buyer_id,

@@ -22,6 +22,7 @@ struct ImportedCorpus {
   std::uint64_t image_count = 0;
   LogPosition first_position = 1;
   synthetic::Corpus kind = synthetic::Corpus::kReference;  // Of later uploads and queries too.
+  bool has_attributes = false;  // Likewise. See synthetic::ProductValues.
 
   Vector embed_image(ImageId image_id) const { return synthetic::embed_image(image_id, kind); }
   // Returns the lowest image ID with a position above `position`, or image_count.
@@ -59,6 +60,8 @@ class CatalogModel {
   std::vector<AcknowledgedWrite> list_writes(std::size_t skipped_count) const;
 
   ImageState get_image_state(ImageId image_id, BuyerId buyer_id, LogPosition as_of_position) const;
+  // Requires a corpus with attributes.
+  std::int32_t get_price(ProductId product_id, LogPosition as_of_position) const;
   // True if the buyer sees the image at every position from `position` on that follows the import.
   bool is_visible_since(ImageId image_id, BuyerId buyer_id, LogPosition position) const;
   // Returns the highest position that was acknowledged before `time`, or 0.
@@ -97,6 +100,8 @@ class CatalogModel {
   std::vector<bool> is_approved_only_;
   mutable std::shared_mutex mutex_;  // Guards the fields below.
   std::array<FlagHistories, static_cast<std::size_t>(WriteKind::kUpload)> flags_by_kind_;
+  // By product and position.
+  absl::btree_map<std::pair<ProductId, LogPosition>, std::int32_t> changed_prices_;
   absl::btree_map<ImageId, Upload> uploads_by_last_image_id_;
   std::vector<Acknowledgement> acknowledgements_;  // Ascending in both fields.
   std::deque<AcknowledgedWrite> writes_;

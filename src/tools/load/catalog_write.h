@@ -3,11 +3,11 @@
 
 #include <cstdint>
 
-#include "base/types.h"
+#include "tools/synthetic/product_values.h"
 
 namespace kestrel::load {
 
-// Every kind but kUpload sets or clears one flag. The state file stores these values.
+// Every kind before kUpload sets or clears one flag. The state file stores these values.
 enum class WriteKind : std::uint16_t {
   kDelete = 0,         // subject: image.
   kDelist = 1,         // subject: product.
@@ -16,6 +16,7 @@ enum class WriteKind : std::uint16_t {
   kApproveBuyer = 4,   // subject: merchant; argument: buyer.
   kExcludeRegion = 5,  // subject: merchant; argument: index into synthetic::kRegions.
   kUpload = 6,         // subject: first image; argument: image count.
+  kChangePrices = 7,   // subject: seed; argument: the end of the product IDs. See get_price_change.
 };
 
 struct CatalogWrite {
@@ -26,5 +27,18 @@ struct CatalogWrite {
 
   bool operator==(const CatalogWrite&) const = default;
 };
+
+inline constexpr std::uint64_t kPriceChangesPerWrite = 100;
+
+struct PriceChange {
+  ProductId product_id;
+  std::int32_t price_cents;
+};
+
+// Returns an item of a kChangePrices write.
+inline PriceChange get_price_change(const CatalogWrite& write, std::uint64_t index) {
+  const std::uint64_t seed = mix_bits(write.subject + index);
+  return {seed % write.argument, synthetic::draw_price(seed)};
+}
 
 }  // namespace kestrel::load

@@ -33,6 +33,10 @@ void add_score(const AnsweredSearch& sample, float score, BestScores& scores) {
 // Returns the score of the product's best image that the sample's search should consider.
 float score_product(const CatalogModel& model, const AnsweredSearch& sample, ProductId product_id) {
   float score = kNoScore;
+  if (sample.search.kind == SearchKind::kFiltered &&
+      !sample.search.includes_price(model.get_price(product_id, sample.answer.as_of_position))) {
+    return score;
+  }
   for (std::size_t index = 0; index < kImagesPerProduct; ++index) {
     const ImageId image_id = product_id * kImagesPerProduct + index;
     const ImageState state =
@@ -125,7 +129,7 @@ class CorpusScanner {
     if (view == last_invisible_view_) return;
     const float score = score_product(model_, sample, product_id);
     if (score == kNoScore) {
-      last_invisible_view_ = view;
+      if (sample.search.kind != SearchKind::kFiltered) last_invisible_view_ = view;
       return;
     }
     add_score(sample, score, best_scores_[sample_index]);

@@ -9,6 +9,11 @@ bool is_cold_tier(simdjson::dom::element object) {
   return std::string_view(object["tier"]) == "cold";
 }
 
+std::int64_t read_price(simdjson::dom::element hit) {
+  std::int64_t price_cents = 0;
+  return hit["attributes"]["price_cents"].get(price_cents) == simdjson::SUCCESS ? price_cents : 0;
+}
+
 RangeStatus parse_range_status(std::string_view status) {
   if (status == "covered") return RangeStatus::kCovered;
   return status == "not_requested" ? RangeStatus::kNotRequested : RangeStatus::kIncomplete;
@@ -32,7 +37,8 @@ Answer read_answer(simdjson::dom::element root) {
                            .product_id = read_id(hit["product_id"]),
                            .merchant_id = read_id(hit["merchant_id"]),
                            .score = hit["score"],
-                           .is_cold = is_cold_tier(hit)});
+                           .is_cold = is_cold_tier(hit),
+                           .price_cents = read_price(hit)});
   }
   for (const simdjson::dom::element range : simdjson::dom::array(coverage["ranges"])) {
     answer.ranges.push_back({.is_cold = is_cold_tier(range),

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "base/vector.h"
+#include "tools/synthetic/product_values.h"
 
 namespace kestrel::load {
 
@@ -26,6 +27,7 @@ enum class SearchKind {
   kNamedMerchants,
   kMaxLimit,
   kByImageId,
+  kFiltered,
   kRandomVector
 };
 
@@ -37,8 +39,13 @@ struct Search {
   SearchKind kind = SearchKind::kMatch;
   std::vector<MerchantId> merchant_ids;  // Sorted. Empty means every merchant.
   ImageId image_id = 0;                  // The target. With kByImageId, `vector` is its embedding.
+  double price_share = 1;  // With kFiltered, the argument of synthetic::make_price_range.
 
   std::size_t get_limit() const { return kind == SearchKind::kMaxLimit ? kMaxHitLimit : kHitLimit; }
+  bool includes_price(std::int32_t price_cents) const {
+    const synthetic::PriceRange range = synthetic::make_price_range(price_share);
+    return price_cents >= range.min_cents && price_cents <= range.max_cents;
+  }
   bool includes_merchant(MerchantId id) const {
     return merchant_ids.empty() || std::ranges::binary_search(merchant_ids, id);
   }
@@ -50,6 +57,7 @@ struct AnswerHit {
   MerchantId merchant_id = 0;
   double score = 0;
   bool is_cold = false;
+  std::int64_t price_cents = 0;  // 0 if it has none.
 };
 
 enum class RangeStatus { kCovered, kIncomplete, kNotRequested };

@@ -30,6 +30,8 @@ inline constexpr auto kSearchClasses = std::to_array<SearchClass>({
     {"all_limit_100", true, SearchKind::kMaxLimit},
     {"hot_by_id", false, SearchKind::kByImageId},
     {"all_by_id", true, SearchKind::kByImageId},
+    {"hot_filtered", false, SearchKind::kFiltered},
+    {"all_filtered", true, SearchKind::kFiltered},
     {"random", true, SearchKind::kRandomVector},
 });
 

@@ -14,7 +14,9 @@ void apply_trial_options(const pb::WorkerTrial& trial, BenchOptions& options) {
   options.search_rate = trial.search_rate();
   options.cold_share = trial.cold_share();
   options.mix = {trial.restricted_buyer_share(), trial.named_merchant_share(),
-                 trial.max_limit_share(), trial.image_id_share(), trial.random_vector_share()};
+                 trial.max_limit_share(),        trial.image_id_share(),
+                 trial.random_vector_share(),    trial.filtered_share(),
+                 trial.filter_percent()};
   options.recall_sample_count = 0;
 }
 
@@ -67,7 +69,8 @@ Status run_worker(BenchOptions options) {
   const pb::WorkerTrial& trial = command.trial();
   SearchContext context(access, {trial.imported_image_count(), trial.first_imported_position(),
                                  trial.is_trained_corpus() ? synthetic::Corpus::kTrained
-                                                           : synthetic::Corpus::kReference});
+                                                           : synthetic::Corpus::kReference,
+                                 trial.has_attributes()});
   do {
     add_acknowledged_writes(command, context.model);
     apply_trial_options(command.trial(), options);

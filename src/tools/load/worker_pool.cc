@@ -26,6 +26,9 @@ Status WorkerPool::prepare_trial(const BenchOptions& options, LogPosition waterm
   trial.set_max_limit_share(options.mix.max_limit_share);
   trial.set_image_id_share(options.mix.image_id_share);
   trial.set_random_vector_share(options.mix.random_vector_share);
+  trial.set_filtered_share(options.mix.filtered_share);
+  trial.set_filter_percent(options.mix.filter_percent);
+  trial.set_has_attributes(options.has_attributes);
   RETURN_IF_ERROR(send_command(pb::WORKER_STEP_CONNECT, std::move(command)));
   pb::WorkerReport reply;
   for (WorkerLink& link : links_) RETURN_IF_ERROR(link.receive_message(reply));

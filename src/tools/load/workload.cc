@@ -12,6 +12,7 @@ namespace {
 
 constexpr double kNoMatchShare = 0.1;
 constexpr std::uint64_t kMaxNamedMerchantCount = 20;
+constexpr std::array kPriceShares = {0.5, 0.05, 0.01, 0.001};
 constexpr int kMaxImageDrawCount = 100;
 // Products of this rank and more popular ones supply equally many removal targets.
 constexpr double kUniformTargetRank = 256;
@@ -86,6 +87,10 @@ GeneratedSearch SearchGenerator::generate_search(Random& random) const {
       search.vector = model_.get_corpus().embed_image(id);
       break;
     }
+  } else if (is_drawn(mix_.filtered_share)) {
+    search.kind = SearchKind::kFiltered;
+    search.price_share = mix_.filter_percent > 0 ? mix_.filter_percent / 100
+                                                 : kPriceShares[random() % kPriceShares.size()];
   } else if (is_drawn(mix_.random_vector_share)) {
     search.kind = SearchKind::kRandomVector;
     search.includes_cold = true;
@@ -143,7 +148,9 @@ void WriteGenerator::observe_write(const CatalogWrite& write, bool is_acknowledg
     next_image_id_ = std::max(next_image_id_, write.subject + write.argument);
     return;
   }
-  if (write.kind == WriteKind::kDelete || !is_acknowledged) return;
+  if (write.kind == WriteKind::kDelete || write.kind == WriteKind::kChangePrices ||
+      !is_acknowledged)
+    return;
   auto& reversals = write.kind == WriteKind::kDelist ? relistings_ : rule_reversals_;
   if (!write.clears_flag) {
     reversals.push_back({write.kind, write.subject, write.argument, true});

@@ -63,6 +63,12 @@ void WriteDriver::start_arrivals(const BenchOptions& options, const TrialSchedul
   add_arrivals(options.upload_rate / batch_size, [this, batch_size](Clock::time_point time) {
     start_write(time, context_.write_generator.generate_upload(batch_size));
   });
+  // Only imported products change, so that no change precedes an upload of its product.
+  const ProductId product_end = synthetic::get_product_id(context_.model.get_corpus().image_count);
+  add_arrivals(product_end > 0 ? options.price_change_rate / kPriceChangesPerWrite : 0,
+               [this, product_end](Clock::time_point time) {
+                 start_write(time, {WriteKind::kChangePrices, random_(), product_end});
+               });
   add_arrivals(kDeleteRate * options.change_scale, [this](Clock::time_point time) {
     start_removal(time, [](const RemovalTarget& target) {
       return CatalogWrite{WriteKind::kDelete, target.image_id};
@@ -109,9 +115,8 @@ void WriteDriver::start_write(Clock::time_point scheduled_time, const CatalogWri
 }
 
 void WriteDriver::send_attempt(const PendingWrite& pending) {
-  HttpRequest request =
-      make_write_request(context_.state_file.get_writes()[pending.write_index].write,
-                         context_.model.get_corpus().kind);
+  HttpRequest request = make_write_request(
+      context_.state_file.get_writes()[pending.write_index].write, context_.model.get_corpus());
   request.idempotency_key = context_.state_file.get_idempotency_key(pending.write_index);
   client_.send_request(std::move(request), make_deadline(kAttemptTimeout),
                        std::bind_front(&WriteDriver::handle_reply, this, pending));
