@@ -123,7 +123,8 @@ test-simulation: test-seeds test-mutants
 
 test-seeds: build-all
 	$(STAGE) sh -ec 'for simulation in log membership replacement deletion cluster; do \
-	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done'
+	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done; \
+	    build/release/bin/simulate site --seeds $$(($(SEED_COUNT) / 4))'
 
 test-mutants: build-all
 	$(STAGE) /usr/bin/python3 tests/simulation/check_mutants.py

@@ -16,9 +16,14 @@ COLD_IMAGES = make_images(range(500))
 HOT_IMAGES = make_images(range(500, 1000))
 
 
-def prepare_restored_cluster(directory, *restore_options):
+def prepare_empty_cluster(directory):
     cluster = LocalCluster(directory)
     run_command(cluster.binary, "local", "--init-only", "--data-dir", directory)
+    return cluster
+
+
+def prepare_restored_cluster(directory, *restore_options):
+    cluster = prepare_empty_cluster(directory)
     cluster.run_cli("restore", *restore_options)
     return cluster
 

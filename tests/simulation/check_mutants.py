@@ -30,6 +30,7 @@ TEST_TARGETS = {
     "builder": "builder_test",
     "log_state": "log_state_test",
     "log_archive": "log_archive_test",
+    "backup": "backup_test",
 }
 VIOLATION_PATTERN = re.compile(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", re.S)
 FAILED_TEST_PATTERN = re.compile(r"FAILED  \] (\w+\.[\w/]+)")

@@ -9,6 +9,7 @@
 #include "simulation/log_faults.h"
 #include "simulation/simulated_builder.h"
 #include "simulation/simulated_gateway.h"
+#include "simulation/site_checker.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -54,7 +55,9 @@ class SimulatedController final : public SimulatedNode {
 
 class ClusterSimulation {
  public:
-  explicit ClusterSimulation(std::uint64_t seed) : cluster_(seed), scheduler_(cluster_.scheduler) {
+  ClusterSimulation(std::uint64_t seed, bool checks_site)
+      : cluster_(seed, checks_site), scheduler_(cluster_.scheduler) {
+    if (checks_site) site_checker_.emplace(cluster_);
     config::Settings settings;
     settings.partition_max_rows = scheduler_.draw_option({25, 60, 1000});
     settings.hot_capacity_rows = scheduler_.draw_option({0, 0, 200});
@@ -80,7 +83,7 @@ class ClusterSimulation {
     repeat_until_healed(3000, &ClusterSimulation::send_operator_request);
     repeat_until_healed(scheduler_.draw_option({400, 1500}), &ClusterSimulation::inject_node_fault);
     scheduler_.repeat_task(1000, [this] { collect_garbage(); });
-    scheduler_.run_for(kFaultDurationMs);
+    scheduler_.run_for(site_checker_ ? kFaultDurationMs / 2 : kFaultDurationMs);
 
     is_healed_ = true;
     log_faults.stop_faults();
@@ -91,6 +94,7 @@ class ClusterSimulation {
       }
       scheduler_.run_for(100);
     }
+    if (site_checker_) check_healthy_site();
     count_transitions();
     return scheduler_.counters;
   }
@@ -204,11 +208,34 @@ class ClusterSimulation {
 
   // Deletes at once what the controller would delete after a delay.
   void collect_garbage() {
-    const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(get_manifest());
+    const std::optional<pb::Manifest> basis =
+        site_checker_ ? site_checker_->get_collection_manifest() : get_manifest();
+    if (!basis) return;
+    const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(*basis);
     scheduler_.counters["deleted_objects"] +=
         std::erase_if(cluster_.objects, [&](const auto& object) {
-          return !needed_ids.contains(manifest::parse_build_id(object.first).value_or(0));
+          const std::uint64_t build_id = manifest::parse_build_id(object.first).value_or(0);
+          return build_id <= basis->last_id() && !needed_ids.contains(build_id);
         });
+    if (site_checker_) site_checker_->check_store();
+  }
+
+  // Writes for longer than the promised loss, so that the store must follow.
+  void check_healthy_site() {
+    const pb::Manifest earlier = get_manifest();
+    const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(earlier);
+    std::vector<std::string> garbage_keys;
+    for (const auto& [key, sections] : cluster_.objects) {
+      if (!needed_ids.contains(manifest::parse_build_id(key).value_or(0)))
+        garbage_keys.push_back(key);
+    }
+    for (int count = 0; count < 12; ++count) {
+      append_random_write();
+      scheduler_.run_for(1000);
+    }
+    site_checker_->check_healthy_store();
+    for (const std::string& key : garbage_keys)
+      check_property(!cluster_.objects.contains(key), "garbage stays: key={}", key);
   }
 
   bool has_recovered() const {
@@ -244,6 +271,7 @@ class ClusterSimulation {
 
   SimulatedCluster cluster_;
   Scheduler& scheduler_;
+  std::optional<SiteChecker> site_checker_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   std::vector<SimulatedGateway*> gateways_;
   std::uint64_t write_count_ = 0;
@@ -255,6 +283,12 @@ class ClusterSimulation {
 
 }  // namespace
 
-Counters simulate_cluster(std::uint64_t seed) { return ClusterSimulation(seed).run_simulation(); }
+Counters simulate_cluster(std::uint64_t seed) {
+  return ClusterSimulation(seed, /*checks_site=*/false).run_simulation();
+}
+
+Counters simulate_site(std::uint64_t seed) {
+  return ClusterSimulation(seed, /*checks_site=*/true).run_simulation();
+}
 
 }  // namespace kestrel::simulation

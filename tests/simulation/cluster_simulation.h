@@ -10,4 +10,8 @@ namespace kestrel::simulation {
 // production code. Builders and search nodes are models. Throws Violation.
 Counters simulate_cluster(std::uint64_t seed);
 
+// The same with the log's tail and checkpoints. Checks throughout what the object store alone would
+// restore, while garbage is collected as early as the checkpoint permits.
+Counters simulate_site(std::uint64_t seed);
+
 }  // namespace kestrel::simulation

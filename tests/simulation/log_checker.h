@@ -42,6 +42,8 @@ class LogChecker {
   const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
   // The highest commit index that any replica has had.
   raft::Index get_commit_index() const { return commits_.size(); }
+  // The highest term that has had a leader.
+  raft::Term get_leader_term() const { return leaders_.empty() ? 0 : leaders_.rbegin()->first; }
   LogPosition get_last_position() const { return records_.empty() ? 0 : records_.rbegin()->first; }
 
  private:

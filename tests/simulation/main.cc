@@ -16,7 +16,8 @@ int main(int argc, char** argv) {
       {"membership", simulate_membership},
       {"replacement", simulate_replacement},
       {"deletion", simulate_deletion},
-      {"cluster", simulate_cluster}};
+      {"cluster", simulate_cluster},
+      {"site", simulate_site}};
   std::string name;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1000;

@@ -45,6 +45,23 @@ void RecordHistory::add_acknowledgement(LogPosition position, TimeMs time_ms) {
     acknowledged_positions_[time_ms] = position;
 }
 
+const log_client::LogState& RecordHistory::find_state(LogPosition position) const {
+  return *std::ranges::lower_bound(states_, position, {}, &log_client::LogState::position);
+}
+
+std::vector<const pb::Record*> RecordHistory::list_records(archive::ChunkRange range) const {
+  std::vector<const pb::Record*> records;
+  for (auto record = records_.upper_bound(range.after_position);
+       record != records_.end() && record->first <= range.last_position; ++record) {
+    records.push_back(&record->second);
+  }
+  return records;
+}
+
+LogPosition RecordHistory::find_acknowledged_position(TimeMs time_ms) const {
+  return std::prev(acknowledged_positions_.lower_bound(time_ms))->second;
+}
+
 TimeMs RecordHistory::get_time_ms(LogPosition position) const {
   return records_.lower_bound(position)->second.time_ms();
 }
@@ -74,8 +91,7 @@ void RecordHistory::check_read(const query::ReadResult& result, bool is_count,
                                TimeMs request_time_ms) const {
   const LogPosition read_position = result.coverage.read_position;
   const LogPosition required_position =
-      std::prev(acknowledged_positions_.lower_bound(request_time_ms - kPromisedFreshnessMs))
-          ->second;
+      find_acknowledged_position(request_time_ms - kPromisedFreshnessMs);
   check_property(read_position >= required_position, "stale answer: position={} expected={}",
                  read_position, required_position);
 

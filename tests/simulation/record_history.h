@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/vector.h"
+#include "cluster/archive/archive.h"
 #include "cluster/log_client/log_state.h"
 #include "roles/gateway/query/read.h"
 #include "simulation/scheduler.h"
@@ -33,6 +34,12 @@ class RecordHistory {
     return states_[record_count];
   }
   const log_client::LogState& get_latest_state() const { return states_.back(); }
+  // The state after the record that contains `position`.
+  const log_client::LogState& find_state(LogPosition position) const;
+  // The records that end within `range`.
+  std::vector<const pb::Record*> list_records(archive::ChunkRange range) const;
+  // The highest position that was acknowledged before `time_ms`.
+  LogPosition find_acknowledged_position(TimeMs time_ms) const;
   TimeMs get_time_ms(LogPosition position) const;
   const Row& get_row(LogPosition position) const { return rows_.at(position); }
   Rows list_uploaded_rows(LogPosition after_position, LogPosition through_position) const;

@@ -92,7 +92,13 @@ ReplicaProcess::ReplicaProcess(SimulatedLog& log, int index, std::uint64_t id,
       archive_(log.store),
       reader_(state_machine_.get_index(), driver_, archive_),
       archiver_(log.get_options().settings, state_machine_, driver_, archive_),
-      marker_updater_(log.store, driver_) {}
+      marker_updater_(log.store, driver_),
+      tail_writer_(log.get_options().settings, state_machine_, driver_, log.store, archive_,
+                   archiver_),
+      checkpoint_writer_(
+          log.get_options().settings, state_machine_,
+          [this] { return state_machine_.capture_checkpoint(); }, driver_, log.store, tail_writer_,
+          /*part_bytes=*/2000) {}
 
 Status ReplicaProcess::start_process() {
   ASSIGN_OR_RETURN(replica::LoadedState loaded, driver_.load_state());
@@ -102,6 +108,10 @@ Status ReplicaProcess::start_process() {
   RETURN_IF_ERROR(driver_.start_replica(std::move(loaded)));
   post_task(Thread::kSnapshot, 0, [this] { run_archiver(); });
   update_commit_marker();
+  if (log_.get_options().writes_checkpoints) {
+    write_tail();
+    write_checkpoint();
+  }
   return {};
 }
 
@@ -205,16 +215,28 @@ void ReplicaProcess::check_step() {
 }
 
 void ReplicaProcess::update_commit_marker() {
-  const Clock::time_point now{std::chrono::milliseconds(scheduler_.get_time_ms())};
-  marker_updater_.run_step(now, state_machine_.get_summary().is_open).IgnoreError();
+  marker_updater_.run_step(get_time(), state_machine_.get_summary().is_open).IgnoreError();
   post_task(Thread::kSnapshot, 200, [this] { update_commit_marker(); });
+}
+
+void ReplicaProcess::write_tail() {
+  const bool is_behind = tail_writer_.run_step(get_time()).value_or(false);
+  post_task(Thread::kSnapshot, is_behind ? 0 : 200, [this] { write_tail(); });
+}
+
+void ReplicaProcess::write_checkpoint() {
+  checkpoint_writer_.run_step(get_time()).IgnoreError();
+  post_task(Thread::kSnapshot, 200, [this] { write_checkpoint(); });
+}
+
+Clock::time_point ReplicaProcess::get_time() const {
+  return Clock::time_point(std::chrono::milliseconds(scheduler_.get_time_ms()));
 }
 
 void ReplicaProcess::run_archiver() {
   bool has_work = false;
   if (state_machine_.get_summary().is_open && !driver_.get_status().is_recovering) {
-    const Clock::time_point now{std::chrono::milliseconds(scheduler_.get_time_ms())};
-    has_work = archiver_.run_step(now).value_or(false);
+    has_work = archiver_.run_step(get_time()).value_or(false);
     check_property(
         archiver_.get_missing_position_count() == 0 && archiver_.get_damaged_chunk_count() == 0,
         "a replica reports lost records: name={} missing_positions={} damaged_chunks={}",

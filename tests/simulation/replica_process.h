@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "roles/log/archive/archiver.h"
+#include "roles/log/archive/checkpoint_writer.h"
 #include "roles/log/archive/commit_marker.h"
 #include "roles/log/replica/driver.h"
 #include "simulation/scheduler.h"
@@ -30,6 +31,9 @@ class ReplicaProcess final : private replica::StateMachine {
   const log::LogStateMachine& get_state_machine() const { return state_machine_; }
   const log::RecordReader& get_reader() const { return reader_; }
   const log::Archiver& get_archiver() const { return archiver_; }
+  const log::TailWriter& get_tail_writer() const { return tail_writer_; }
+  const log::CheckpointWriter& get_checkpoint_writer() const { return checkpoint_writer_; }
+  replica::ReplicaStatus get_status() const { return driver_.get_status(); }
   LogPosition get_applied_position() const { return state_machine_.get_summary().state.position; }
   bool is_leader() const { return driver_.get_consensus() && driver_.get_consensus()->is_leader(); }
   bool has_recovered() const { return has_recovered_; }
@@ -54,6 +58,9 @@ class ReplicaProcess final : private replica::StateMachine {
   void check_step();
   void run_archiver();
   void update_commit_marker();
+  void write_tail();
+  void write_checkpoint();
+  Clock::time_point get_time() const;
 
   SimulatedLog& log_;
   Scheduler& scheduler_;
@@ -72,6 +79,8 @@ class ReplicaProcess final : private replica::StateMachine {
   const log::RecordReader reader_;
   log::Archiver archiver_;
   log::CommitMarkerUpdater marker_updater_;
+  log::TailWriter tail_writer_;
+  log::CheckpointWriter checkpoint_writer_;
 };
 
 }  // namespace kestrel::simulation

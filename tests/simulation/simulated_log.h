@@ -22,6 +22,8 @@ struct LogOptions {
   std::uint64_t block_entry_count = log::RecordIndex::kMaxBlockEntryCount;
   // If true, a machine's configuration file lacks the spares after it.
   bool has_outdated_files = false;
+  // If true, the leader also stores its tail and checkpoints.
+  bool writes_checkpoints = false;
 };
 
 struct NetworkConditions {

@@ -6,10 +6,20 @@
 #include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::simulation {
+namespace {
 
-SimulatedCluster::SimulatedCluster(std::uint64_t seed)
+LogOptions draw_log_options(Scheduler& scheduler, bool writes_checkpoints) {
+  LogOptions options = LogOptions::draw_small_sizes(scheduler);
+  options.writes_checkpoints = writes_checkpoints;
+  if (writes_checkpoints) options.settings.log_chunk_kb = scheduler.draw_option({1, 4, 16, 1000});
+  return options;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool writes_checkpoints)
     : scheduler(seed),
-      log(scheduler, seed % 2 == 0 ? 3 : 5, 1, LogOptions::draw_small_sizes(scheduler)) {
+      log(scheduler, seed % 2 == 0 ? 3 : 5, 1, draw_log_options(scheduler, writes_checkpoints)) {
   log.on_record = [this](const pb::Record& record) { history.add_record(record); };
   // Replicas archive only an open log.
   scheduler.repeat_task(500, [this] {

@@ -10,7 +10,7 @@ namespace kestrel::simulation {
 using AppendCallback = std::function<void(const pb::AppendResponse&)>;
 
 struct SimulatedCluster {
-  explicit SimulatedCluster(std::uint64_t seed);
+  explicit SimulatedCluster(std::uint64_t seed, bool writes_checkpoints = false);
 
   // Mostly short, and seconds as often as the log's network delays messages that long.
   TimeMs draw_latency_ms();

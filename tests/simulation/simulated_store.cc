@@ -3,7 +3,8 @@
 #include <cstring>
 #include <utility>
 
-#include "cluster/archive/archive.h"
+#include "cluster/archive/checkpoint.h"
+#include "cluster/archive/tail.h"
 #include "io/store/retry.h"
 
 namespace kestrel::simulation {
@@ -25,7 +26,13 @@ Status SimulatedStore::put_object(const std::string& key, std::string_view bytes
         {}, [&] { return store::AttemptResult{std::exchange(next_result, {})}; },
         {.sleep_for = [](Clock::duration) {}}));
   }
-  switch (is_new_chunk && scheduler_.draw_percent(30) ? put_fault : PutFault::kNone) {
+  const bool is_new_site_object = (key.starts_with(archive::kTailKeyPrefix) ||
+                                   key.starts_with(archive::kCheckpointKeyPrefix)) &&
+                                  !objects_.contains(key);
+  const bool is_affected = is_new_chunk ? scheduler_.draw_percent(30)
+                                        : is_new_site_object && scheduler_.draw_percent(10);
+  has_had_faulty_put_ |= is_affected && put_fault != PutFault::kNone;
+  switch (is_affected ? put_fault : PutFault::kNone) {
     case PutFault::kLost:
       return {};
     case PutFault::kDelayed:
@@ -44,6 +51,7 @@ Status SimulatedStore::put_object(const std::string& key, std::string_view bytes
       break;
   }
   objects_[key] = std::move(object);
+  if (on_change) on_change(key);
   return {};
 }
 
@@ -86,6 +94,7 @@ Result<std::vector<store::ObjectInfo>> SimulatedStore::list_objects(const std::s
 Status SimulatedStore::delete_object(const std::string& key) {
   RETURN_IF_ERROR(check_availability());
   objects_.erase(key);
+  if (on_change) on_change(key);
   return {};
 }
 
@@ -107,6 +116,18 @@ LogPosition SimulatedStore::find_archived_position() const {
     position = std::max<LogPosition>(position, std::strtoull(separator + 1, nullptr, 10));
   }
   return position;
+}
+
+std::shared_ptr<SimulatedStore> SimulatedStore::copy_durable_objects(Scheduler& scheduler) const {
+  auto copy = std::make_shared<SimulatedStore>(scheduler);
+  copy->objects_ = objects_;
+  std::erase_if(copy->objects_, [](const auto& entry) { return !entry.second.is_durable; });
+  return copy;
+}
+
+bool SimulatedStore::is_last_object_corrupt(const std::string& prefix) const {
+  const auto end = objects_.lower_bound(prefix + '~');
+  return end != objects_.lower_bound(prefix) && std::prev(end)->second.is_corrupt;
 }
 
 Status SimulatedStore::check_availability() const {

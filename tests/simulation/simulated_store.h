@@ -10,8 +10,8 @@
 
 namespace kestrel::simulation {
 
-// What happens to some puts of new log chunks. Only reading the chunk back reveals the first two.
-// kUnsynced fails, and leaves the chunk readable but not durable.
+// What happens to some puts of new chunks, tail objects and checkpoints. Only reading the object
+// back reveals the first two. kUnsynced fails, and leaves the object readable but not durable.
 enum class PutFault { kNone, kLost, kCorrupted, kDelayed, kUnsynced };
 
 class SimulatedStore final : public store::ObjectStore {
@@ -38,6 +38,13 @@ class SimulatedStore final : public store::ObjectStore {
     return [this, objects = objects_] { objects_ = objects; };
   }
 
+  // Returns what a power loss would leave, as a store without faults.
+  std::shared_ptr<SimulatedStore> copy_durable_objects(Scheduler& scheduler) const;
+  bool is_last_object_corrupt(const std::string& prefix) const;
+  bool has_had_faulty_put() const { return has_had_faulty_put_; }
+
+  // If set, runs after each successful put or deletion.
+  std::function<void(const std::string& key)> on_change;
   // Reads of this key fail with an I/O error until the next put.
   std::string unreadable_key;
   // If not empty, puts of keys with this prefix fail.
@@ -61,6 +68,7 @@ class SimulatedStore final : public store::ObjectStore {
 
   Scheduler& scheduler_;
   std::map<std::string, Object> objects_;
+  bool has_had_faulty_put_ = false;
 };
 
 }  // namespace kestrel::simulation

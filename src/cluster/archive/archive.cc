@@ -29,17 +29,8 @@ std::optional<ChunkRange> parse_chunk_key(const std::string& key) {
   return range;
 }
 
-bool holds_range(const pb::RecordList& chunk, ChunkRange range) {
-  LogPosition position = range.after_position;
-  for (const pb::Record& record : chunk.records()) {
-    if (record.first_position() != position + 1) return false;
-    position = record.last_position();
-  }
-  return !chunk.records().empty() && position == range.last_position;
-}
-
 Result<std::string> encode_chunk(const pb::RecordList& chunk) {
-  if (holds_range(chunk, get_range(chunk))) return encode_envelope(kChunkMagic, chunk);
+  if (holds_range(chunk.records(), get_range(chunk))) return encode_envelope(kChunkMagic, chunk);
   return make_error(StatusCode::kInternal, "the records for key={} are not consecutive",
                     get_range(chunk).get_key());
 }
@@ -77,6 +68,15 @@ std::string ChunkRange::get_key() const {
   return fmt::format("{}{:020}-{:020}", kChunkKeyPrefix, after_position + 1, last_position);
 }
 
+bool holds_range(const Records& records, ChunkRange range) {
+  LogPosition position = range.after_position;
+  for (const pb::Record& record : records) {
+    if (record.first_position() != position + 1) return false;
+    position = record.last_position();
+  }
+  return position == range.last_position;
+}
+
 ChunkRange get_range(const pb::RecordList& chunk) {
   return {.last_position = chunk.records().rbegin()->last_position(),
           .after_position = chunk.records(0).first_position() - 1};
@@ -108,7 +108,7 @@ Result<pb::RecordList> Archive::read_chunk(ChunkRange range) {
   ASSIGN_OR_RETURN(const std::string bytes, store_->get_object(key));
   pb::RecordList chunk;
   RETURN_IF_ERROR(decode_envelope(kChunkMagic, key, bytes, chunk));
-  if (holds_range(chunk, range)) return chunk;
+  if (!chunk.records().empty() && holds_range(chunk.records(), range)) return chunk;
   return make_error(StatusCode::kDataLoss, "the records do not match their key={}", key);
 }
 
@@ -184,6 +184,11 @@ Result<std::optional<RecordConflict>> Archive::find_conflict(const pb::RecordLis
     cached_chunks_.clear();
   }
   return conflict;
+}
+
+void Archive::reject_chunk(ChunkRange range) {
+  const std::lock_guard lock(mutex_);
+  rejected_ranges_.insert(range);
 }
 
 std::set<ChunkRange> Archive::take_rejected_chunks() {

@@ -31,6 +31,10 @@ struct RecordConflict {
   Status error;  // kDataLoss. Names both chunks.
 };
 
+using Records = google::protobuf::RepeatedPtrField<pb::Record>;
+
+// Whether `records` are consecutive, and have exactly the positions of `range`.
+bool holds_range(const Records& records, ChunkRange range);
 // Requires at least one record.
 ChunkRange get_range(const pb::RecordList& chunk);
 
@@ -61,20 +65,20 @@ class Archive {
   // although both satisfy `is_valid`. Both chunks then count as unusable.
   Result<std::optional<RecordConflict>> find_conflict(const pb::RecordList& chunk, ChunkRange range,
                                                       const RecordPredicate& is_valid);
+  void reject_chunk(ChunkRange range);
   // Returns and forgets the chunks that were found unusable.
   std::set<ChunkRange> take_rejected_chunks();
 
   Status refresh_listing();
   // The remaining methods use the last listing, with this object's own changes.
   std::vector<ChunkRange> list_chunks_at(LogPosition position) const;
+  std::vector<ChunkRange> list_overlapping_chunks(ChunkRange range) const;
   bool has_chunk(ChunkRange range) const;
   std::optional<ChunkRange> find_next_chunk(ChunkRange previous) const;
   // The positions up to `last_position` that no chunk holds, in ascending order.
   std::vector<ChunkRange> list_gaps(LogPosition last_position) const;
 
  private:
-  std::vector<ChunkRange> list_overlapping_chunks(ChunkRange range) const;
-
   const std::shared_ptr<store::ObjectStore> store_;
   mutable std::mutex mutex_;  // Guards the fields below.
   std::set<ChunkRange> ranges_;

@@ -39,4 +39,13 @@ Status decode_envelope(std::string_view magic, const std::string& key, std::stri
   return make_error(StatusCode::kDataLoss, "malformed message: key={}", key);
 }
 
+Status put_verified_object(store::ObjectStore& store, const std::string& key,
+                           std::string_view bytes) {
+  RETURN_IF_ERROR(store.put_object(key, bytes));
+  ASSIGN_OR_RETURN(const std::string stored, store.get_object(key));
+  if (stored == bytes) return {};
+  return make_error(StatusCode::kDataLoss, "the store returns other bytes than were put: key={}",
+                    key);
+}
+
 }  // namespace kestrel::archive

@@ -11,11 +11,13 @@ constexpr std::string_view kDescriptorMagic = "KBAK";
 
 }  // namespace
 
+std::string format_origin(const pb::BackupDescriptor& backup) {
+  return fmt::format("position={} checksum={:016x}", backup.position(),
+                     compute_checksum(backup.SerializeAsString()));
+}
+
 Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup) {
-  Status status =
-      store::claim_contents(store, kOriginMarkerKey,
-                            fmt::format("position={} checksum={:016x}", backup.position(),
-                                        compute_checksum(backup.SerializeAsString())));
+  Status status = store::claim_contents(store, kOriginMarkerKey, format_origin(backup));
   if (!absl::IsAlreadyExists(status)) return status;
   return make_error(
       StatusCode::kFailedPrecondition,

@@ -21,9 +21,13 @@ inline constexpr const char* kRestoreMarkerKey = "log/restore";
 // One empty object for each run of `kestrel restore` that has not rejected its input. No empty log
 // starts while one exists.
 inline constexpr const char* kRestoreRunKeyPrefix = "log/restore-runs/";
+// The parts of the checkpoint in that descriptor, if it has one.
+inline constexpr const char* kRestoredPartKeyPrefix = "log/restored-parts/";
 // Identifies the only backup that the store may receive, or its absence. Never replaced.
 inline constexpr const char* kOriginMarkerKey = "log/origin";
 
+// The contents of the origin marker.
+std::string format_origin(const pb::BackupDescriptor& backup);
 // Decides that the store's log begins with `backup`, or empty if its position is 0. Idempotent.
 // Returns kFailedPrecondition if another origin was claimed.
 Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup);

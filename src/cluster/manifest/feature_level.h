@@ -39,6 +39,8 @@ inline constexpr std::uint32_t kRequestFingerprintLevel = 3;
 inline constexpr std::uint32_t kKeyRotationLevel = 4;  // An API key may have several secrets.
 // A late deletion is judged by image, and scans a merchant's images instead of keeping products.
 inline constexpr std::uint32_t kMerchantScanLevel = 4;
+// The log stores its tail and checkpoints, and garbage collection waits for those.
+inline constexpr std::uint32_t kCheckpointLevel = 4;
 inline constexpr std::uint32_t kOrderedMarkerLevel = 4;  // Commit markers have ordered keys.
 inline constexpr std::uint32_t kAttributeLevel = 4;      // Attributes and their files exist.
 inline constexpr std::uint32_t kCellFormatLevel = 4;     // Index files store their cells.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/progress_timer.h"
+#include "cluster/archive/checkpoint_needs.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/log_client/store_check.h"
@@ -223,7 +224,7 @@ class Controller {
       ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
       collector.observe_log_replicas(cluster, latest.commit_position(),
                                      latest.manifest().last_id());
-      return std::move(*latest.mutable_manifest());
+      return archive::add_checkpoint_needs(std::move(latest));
     };
     while (true) {
       std::this_thread::sleep_for(std::max<Clock::duration>(delay / 2, kIdlePlanInterval));

@@ -8,6 +8,7 @@
 
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
+#include "cluster/archive/checkpoint.h"
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
@@ -47,6 +48,20 @@ Status replay_chunk(const pb::RecordList& chunk, LogPosition after_position,
   return {};
 }
 
+Status adopt_checkpoint(store::ObjectStore& store, const pb::Checkpoint& checkpoint,
+                        const CommandCommitter& commit) {
+  spdlog::info("restoring the checkpoint: position={} part_count={}",
+               checkpoint.history().last_position(), checkpoint.parts_size());
+  pb::LogCommand command;
+  for (const pb::ObjectReference& part : checkpoint.parts()) {
+    ASSIGN_OR_RETURN(*command.mutable_restored_part(), archive::read_checkpoint_part(store, part));
+    RETURN_IF_ERROR(commit_command(commit, command));
+  }
+  *command.mutable_adopt_checkpoint()->mutable_history() = checkpoint.history();
+  command.mutable_adopt_checkpoint()->set_part_count(checkpoint.parts_size());
+  return commit_command(commit, command);
+}
+
 // Removes what refers to the original cluster's processes, and installs this cluster's admin key.
 pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& cluster) {
   next.clear_nodes();
@@ -55,6 +70,9 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
   next.clear_controller();
   next.clear_jobs();
   next.clear_pins();
+  // An import that had not committed is aborted.
+  next.clear_pending_import();
+  next.clear_import_preparation();
   // A search node names its files by segment ID, and may still have the original cluster's deltas.
   // The high bit keeps the record's size constant.
   manifest::skip_ids(next, std::random_device()() | 1U << 31);
@@ -97,12 +115,15 @@ Status check_replayed_records(archive::Archive& archive, const LogState& state,
       state.position);
 }
 
-Status restore_backup(const config::ClusterContext& context, LogPosition backup_position,
+Status restore_backup(const config::ClusterContext& context, const pb::BackupDescriptor& backup,
                       const LogStateMachine& state_machine, const CommandCommitter& commit,
                       const std::function<Status()>& prepare_chunk) {
   archive::Archive archive(context.store);
+  const LogPosition backup_position = backup.position();
   LogState state = state_machine.get_summary().state;
   RETURN_IF_ERROR(check_replayed_records(archive, state, backup_position));
+  if (state.position == 0 && backup.has_checkpoint())
+    RETURN_IF_ERROR(adopt_checkpoint(*context.store, backup.checkpoint(), commit));
   while ((state = state_machine.get_summary().state).position < backup_position) {
     RETURN_IF_ERROR(prepare_chunk());
     spdlog::info("restoring the backup: position={} of {}", state.position, backup_position);
@@ -167,13 +188,15 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
     RETURN_IF_ERROR(backup.status());
     if (backup->position() == 0) return absl::UnavailableError(kUnfinishedRestoreMessage);
     RETURN_IF_ERROR(archive::claim_origin(*context.store, *backup));
-    RETURN_IF_ERROR(
-        restore_backup(context, backup->position(), state_machine, commit, prepare_chunk));
+    RETURN_IF_ERROR(restore_backup(context, *backup, state_machine, commit, prepare_chunk));
   }
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
   RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
   RETURN_IF_ERROR(context.store->delete_object(archive::kLogPermitKey));
+  ASSIGN_OR_RETURN(const auto parts, context.store->list_objects(archive::kRestoredPartKeyPrefix));
+  for (const store::ObjectInfo& part : parts)
+    RETURN_IF_ERROR(context.store->delete_object(part.key));
   pb::LogCommand command;
   command.mutable_open_log();
   return commit_command(commit, command);

@@ -12,6 +12,7 @@
 #include "cluster/proto/log_methods.h"
 #include "io/rpc/wait_for_result.h"
 #include "roles/log/archive/archiver.h"
+#include "roles/log/archive/checkpoint_writer.h"
 #include "roles/log/archive/commit_marker.h"
 #include "roles/log/initialization.h"
 #include "roles/log/service/access_guard.h"
@@ -68,6 +69,8 @@ class RunningLogNode final : public LogNode {
     heartbeat_reporter_.reset();
     maintenance_thread_ = {};
     marker_thread_ = {};
+    tail_thread_ = {};
+    checkpoint_thread_ = {};
     rule_thread_ = {};
     server_.reset();
     fan_out_loop_.stop();
@@ -84,8 +87,10 @@ class RunningLogNode final : public LogNode {
     ASSIGN_OR_RETURN(replica_, replica::Replica::open(std::move(options), replica_loop_, *server_,
                                                       state_machine_));
     const RecordReader reader(state_machine_.get_index(), *replica_, archive_);
+    create_store_writers();
     leader_service_.emplace(*server_, context_.credentials, replica_loop_, context_.node.name,
-                            *replica_, state_machine_, reader, *context_.store);
+                            *replica_, state_machine_, reader, *checkpoint_writer_,
+                            *context_.store);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
     server_->add_interceptor(log_methods::kDescribe, [this](const auto&, const auto& request) {
       if (request.is_waiting()) replica_->report_waiting_client();
@@ -94,9 +99,6 @@ class RunningLogNode final : public LogNode {
     });
     access_guard_.emplace(*server_, context_, state_machine_);
     RETURN_IF_ERROR(server_->listen(context_.node.get_listen_address()).status());
-    archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
-    // A former leader writes nothing that would clear the error of its last write.
-    marker_updater_.emplace(context_.store->make_unreported_handle(), *replica_);
     rule_thread_ = std::jthread([this](const std::stop_token& token) {
       while (sleep_unless_stopped(token, 200ms)) state_machine_.compute_state();
     });
@@ -104,6 +106,15 @@ class RunningLogNode final : public LogNode {
         std::jthread([this](const std::stop_token& token) { run_maintenance(token); });
     marker_thread_ =
         std::jthread([this](const std::stop_token& token) { update_commit_marker(token); });
+    tail_thread_ = std::jthread([this](const std::stop_token& token) {
+      run_store_writer(token, tail_timer_, [this] { return tail_writer_->run_step(Clock::now()); });
+    });
+    checkpoint_thread_ = std::jthread([this](const std::stop_token& token) {
+      run_store_writer(token, checkpoint_timer_, [&]() -> Result<bool> {
+        RETURN_IF_ERROR(checkpoint_writer_->run_step(Clock::now(), token));
+        return false;
+      });
+    });
     heartbeat_reporter_.emplace(client_, context_, [this](auto& status) { fill_status(status); });
     return {};
   }
@@ -111,6 +122,49 @@ class RunningLogNode final : public LogNode {
   Status wait_for_fatal_error() override { return fatal_error_.get_future().get(); }
 
  private:
+  void create_store_writers() {
+    const config::Settings& settings = context_.node.settings;
+    archiver_.emplace(settings, state_machine_, *replica_, archive_);
+    // A former leader writes nothing that would clear the error of its last write.
+    const auto store = context_.store->make_unreported_handle();
+    marker_updater_.emplace(store, *replica_);
+    tail_writer_.emplace(settings, state_machine_, *replica_, store, archive_, *archiver_);
+    const auto capture = [this] {
+      CapturedCheckpoint captured;
+      replica_loop_.run_and_wait([&] { captured = state_machine_.capture_checkpoint(); });
+      return captured;
+    };
+    checkpoint_writer_.emplace(settings, state_machine_, capture, *replica_, store, *tail_writer_);
+  }
+
+  // `run_step` returns true if more work is waiting.
+  static void run_store_writer(const std::stop_token& stop_token, FailureTimer& timer,
+                               const std::function<Result<bool>()>& run_step) {
+    for (Deadline next_warning_time; !stop_token.stop_requested();) {
+      timer.begin_attempt(Clock::now());
+      const Result<bool> has_work = run_step();
+      timer.record_result(has_work.status(), /*is_finished=*/!has_work.value_or(false));
+      if (has_work.value_or(false)) continue;
+      if (!has_work.ok() && Clock::now() >= next_warning_time) {
+        next_warning_time = make_deadline(30s);
+        spdlog::warn("cannot keep the object store restorable: {}", get_message(has_work.status()));
+      }
+      sleep_unless_stopped(stop_token, has_work.ok() ? TailWriter::kStepInterval : 1000ms);
+    }
+  }
+
+  // Empty unless a leader has failed to write to the store for some time.
+  std::string find_store_problem() const {
+    const Clock::time_point now = Clock::now();
+    if (std::string problem = marker_updater_->get_problem(now); !problem.empty()) return problem;
+    if (!replica_->get_status().is_leader) return "";
+    if (const auto cause = tail_timer_.find_cause(now))
+      return "the object store lacks writes that are over 10 s old: " + *cause;
+    if (const auto cause = checkpoint_timer_.find_cause(now))
+      return "cannot store a checkpoint, which garbage collection waits for: " + *cause;
+    return "";
+  }
+
   void report_fatal_error(Status error) {
     if (!has_failed_.exchange(true)) fatal_error_.set_value(std::move(error));
   }
@@ -189,8 +243,7 @@ class RunningLogNode final : public LogNode {
     const StateSummary summary = state_machine_.get_summary();
     node.set_is_ready(!status.is_recovering && summary.is_open);
     if (status.pending_write_ms * 1ms > kStallTimeout) node.set_stalled_component("log disk");
-    if (node.store_error().empty())
-      node.set_store_error(marker_updater_->get_problem(Clock::now()));
+    if (node.store_error().empty()) node.set_store_error(find_store_problem());
     node.set_applied_position(summary.state.position);
     auto& metrics = *node.mutable_metrics();
     metrics["log_term"] = status.term;
@@ -205,6 +258,8 @@ class RunningLogNode final : public LogNode {
     metrics["log_remembered_requests"] = summary.request_count;
     metrics["log_delisted_products"] = summary.delisted_products.get_size();
     metrics["log_archived_position"] = archiver_->get_archived_position();
+    metrics["log_stored_position"] = tail_writer_->get_stored_position(status.term);
+    metrics["log_checkpoint_position"] = checkpoint_writer_->get_position();
     metrics["log_missing_positions"] = archiver_->get_missing_position_count();
     metrics["log_damaged_archive_chunks"] = archiver_->get_damaged_chunk_count();
   }
@@ -223,15 +278,21 @@ class RunningLogNode final : public LogNode {
       [this](auto records, LogPosition position) { tail_cache_.add_records(records, position); }};
   archive::Archive archive_{context_.store};
   std::unique_ptr<replica::Replica> replica_;
+  std::optional<Archiver> archiver_;
+  std::optional<CommitMarkerUpdater> marker_updater_;
+  std::optional<TailWriter> tail_writer_;
+  std::optional<CheckpointWriter> checkpoint_writer_;
+  FailureTimer tail_timer_{10s};
+  FailureTimer checkpoint_timer_{10min};
   std::optional<LeaderService> leader_service_;
   std::optional<ReadService> read_service_;
   std::optional<AccessGuard> access_guard_;
   std::optional<rpc::Server> server_;
-  std::optional<Archiver> archiver_;
-  std::optional<CommitMarkerUpdater> marker_updater_;
   std::jthread rule_thread_;
   std::jthread maintenance_thread_;
   std::jthread marker_thread_;
+  std::jthread tail_thread_;
+  std::jthread checkpoint_thread_;
   log_client::LogClient client_{context_};
   std::optional<log_client::HeartbeatReporter> heartbeat_reporter_;
 };

@@ -11,9 +11,4 @@ namespace kestrel::backup {
 Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
                                            const std::shared_ptr<store::ObjectStore>& location);
 
-// Verifies a backup and copies it into the store of a cluster that has never run. The log replays
-// it at its first start. Repeat the call after an interruption. A store accepts only one backup.
-Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
-                                            store::ObjectStore& input);
-
 }  // namespace kestrel::backup

@@ -7,6 +7,7 @@
 #include "support/intercepted_store.h"
 #include "support/log_cluster.h"
 #include "support/status_assertions.h"
+#include "tools/backup/restore.h"
 
 namespace kestrel::backup {
 namespace {

@@ -1,27 +1,48 @@
+#include "tools/admin/text_format.h"
 #include "tools/backup/backup.h"
+#include "tools/backup/restore.h"
 #include "tools/cli/command.h"
 
 namespace kestrel::cli {
 namespace {
 
-using BackupOperation = std::function<Result<pb::BackupDescriptor>(
-    const config::ClusterContext&, const std::shared_ptr<store::ObjectStore>&)>;
-
 struct BackupOptions {
   std::string config_path;
   store::StoreOptions location{.retry_timeout = store::kLongRetryTimeout};
+  std::optional<LogPosition> max_position;
 };
 
-Status run_operation(const BackupOptions& options, const BackupOperation& operation,
-                     std::string_view past_tense_verb) {
-  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
-  ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
-  ASSIGN_OR_RETURN(const pb::BackupDescriptor descriptor, operation(cluster, location));
+void print_descriptor(std::string_view past_tense_verb, const pb::BackupDescriptor& descriptor) {
   std::uint64_t size_bytes = 0;
   for (const auto& object : descriptor.objects()) size_bytes += object.size_bytes();
   fmt::print("{} cluster {} at log position {}: {} objects, {} bytes.\n", past_tense_verb,
              descriptor.cluster_id(), descriptor.position(), descriptor.objects_size(), size_bytes);
+}
+
+Status run_backup(const BackupOptions& options) {
+  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
+  ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
+  ASSIGN_OR_RETURN(const pb::BackupDescriptor descriptor, backup::create_backup(cluster, location));
+  print_descriptor("Backed up", descriptor);
   return {};
+}
+
+void report_restored_state(const pb::BackupDescriptor& descriptor) {
+  print_descriptor("Restored", descriptor);
+  fmt::print("position={} time={}\n", descriptor.position(),
+             admin::format_time(descriptor.time_ms()));
+  std::fflush(stdout);
+  fmt::print(stderr,
+             "Only the new admin key works until `kestrel key enable` enables the others.\n");
+  if (descriptor.has_checkpoint())
+    fmt::print(stderr, "The cluster may start now, while this command copies the older records.\n");
+}
+
+Status run_restore(const BackupOptions& options) {
+  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
+  ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
+  return backup::restore_backup(cluster, *location, {options.max_position, report_restored_state})
+      .status();
 }
 
 std::shared_ptr<BackupOptions> add_backup_options(CLI::App& command, const char* location_option) {
@@ -41,23 +62,17 @@ std::shared_ptr<BackupOptions> add_backup_options(CLI::App& command, const char*
 
 void add_backup_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("backup", "Back up a running cluster at one log position");
-  set_action(*command, [options = add_backup_options(*command, "--output")] {
-    return run_operation(*options, backup::create_backup, "Backed up");
-  });
+  set_action(*command,
+             [options = add_backup_options(*command, "--output")] { return run_backup(*options); });
 }
 
 void add_restore_command(CLI::App& app) {
-  CLI::App* command =
-      app.add_subcommand("restore", "Load a backup into a cluster before its first start");
-  set_action(*command, [options = add_backup_options(*command, "--input")]() -> Status {
-    const auto restore = [](auto& cluster, auto& input) {
-      return backup::restore_backup(cluster, *input);
-    };
-    RETURN_IF_ERROR(run_operation(*options, restore, "Restored"));
-    fmt::print(stderr,
-               "Only the new admin key works until `kestrel key enable` enables the others.\n");
-    return {};
-  });
+  CLI::App* command = app.add_subcommand(
+      "restore", "Load a backup or a lost cluster's store into a cluster before its first start");
+  const auto options = add_backup_options(*command, "--input");
+  command->add_option("--to-position", options->max_position,
+                      "Give up the later records of a lost cluster's store");
+  set_action(*command, [options] { return run_restore(*options); });
 }
 
 }  // namespace kestrel::cli

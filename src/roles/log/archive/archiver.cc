@@ -166,7 +166,9 @@ Result<bool> Archiver::archive_next_chunk() {
     // The leader may also have passed a chunk that is damaged now.
     const bool is_urgent = archived_position_ < max_trimmed_position_ ||
                            !archive_.list_chunks_at(archived_position_ + 1).empty();
-    if (!is_urgent && !has_full_chunk_after(archived_position_) && !is_trimming_blocked())
+    const bool is_requested = status_.is_leader && archived_position_ < requested_position_;
+    if (!is_urgent && !is_requested && !has_full_chunk_after(archived_position_) &&
+        !is_trimming_blocked())
       return false;
     RETURN_IF_ERROR(archive_.refresh_listing());
     if (find_next_undamaged_chunk()) return true;

@@ -15,7 +15,7 @@ namespace kestrel::log {
 // The leader writes and scrubs chunks. With log.trim, each replica trims only what it has itself
 // read back from the store and compared with its own records. Records that a replica lacks are not
 // assumed to be archived: the listing is checked, and a gap is filled by any replica that holds its
-// records, or else reported. Used by one thread, except for the getters.
+// records, or else reported. Used by one thread, except for the getters and request_chunk.
 //
 // A replica that a forced recovery left out may still reach the store. New chunks therefore replace
 // no object, and only a replica that is in contact with a leader repairs one. An outdated copy of
@@ -28,6 +28,10 @@ class Archiver {
   // Archives and scrubs at most one chunk each, and verifies those that are suspected of damage.
   // Returns true if more work is waiting.
   Result<bool> run_step(Clock::time_point now);
+
+  // Makes a leader archive the records up to `position` although they do not fill a chunk.
+  void request_chunk(LogPosition position) { requested_position_ = position; }
+  LogPosition get_requested_position() const { return requested_position_; }
 
   // The archive has no gap up to here. Known only on the leader and where a replica has trimmed.
   LogPosition get_archived_position() const {
@@ -93,6 +97,7 @@ class Archiver {
   std::set<archive::ChunkRange> damaged_ranges_;
   // The local records up to here are archived.
   std::atomic<LogPosition> archived_position_ = 0;
+  std::atomic<LogPosition> requested_position_ = 0;
   std::atomic<LogPosition> first_gap_position_ = kNoGap;
   std::atomic<std::uint64_t> missing_position_count_ = 0;
   std::atomic<std::size_t> damaged_chunk_count_ = 0;

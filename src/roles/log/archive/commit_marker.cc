@@ -16,7 +16,6 @@ constexpr std::string_view kMagic = "KCMT";
 constexpr std::chrono::seconds kUpdateInterval{2};
 constexpr std::chrono::milliseconds kRecoveryReadInterval{500};
 constexpr int kMaxReadErrorCount = 5;
-constexpr std::chrono::seconds kProblemDelay{10};
 
 std::string format_fixed_key(std::int64_t log_id) { return fmt::format("log/commit-{}", log_id); }
 
@@ -116,34 +115,24 @@ Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
   const replica::ReplicaStatus status = replica_.get_status();
   const bool may_write = status.is_leader && is_open;
   if (!may_write || status.term != written_entry_.term) own_key_.clear();
-  if (!may_write) {
-    const MutexLock lock(mutex_);
-    pending_since_.reset();
-  }
+  if (!may_write) failure_timer_.record_result({}, /*is_finished=*/true);
   if (!status.tentative_log_id || (!status.is_recovering && !may_write)) return {};
   const std::pair request(status.marker_request_id, may_write);
   if (std::exchange(last_request_, request) == request && now < next_read_time_) return {};
   next_read_time_ = now + (may_write ? kUpdateInterval : kRecoveryReadInterval);
-  if (may_write) {
-    const MutexLock lock(mutex_);
-    pending_since_ = pending_since_.value_or(now);
-  }
+  if (may_write) failure_timer_.begin_attempt(now);
   Status result = update_marker(status, may_write, now);
   // A write that failed may still arrive, and must then not replace a later one.
   if (!result.ok()) own_key_.clear();
-  const MutexLock lock(mutex_);
-  last_error_ = result;
   // An update that is due again has not reached its write.
-  if (result.ok() && next_read_time_ > now) pending_since_.reset();
+  failure_timer_.record_result(result, /*is_finished=*/next_read_time_ > now);
   return result;
 }
 
 std::string CommitMarkerUpdater::get_problem(Clock::time_point now) const {
-  if (!replica_.get_status().is_leader) return "";
-  const MutexLock lock(mutex_);
-  if (!pending_since_ || now < *pending_since_ + kProblemDelay) return "";
-  return fmt::format("cannot update the commit marker, which detects lost log disks: {}",
-                     last_error_.ok() ? "the store does not answer" : get_message(last_error_));
+  const std::optional<std::string> cause = failure_timer_.find_cause(now);
+  if (!cause || !replica_.get_status().is_leader) return "";
+  return "cannot update the commit marker, which detects lost log disks: " + *cause;
 }
 
 Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, bool may_write,

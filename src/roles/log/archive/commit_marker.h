@@ -7,8 +7,8 @@
 // Release 0.4.0 knows only one fixed key, which counts while no ordered key exists.
 #pragma once
 
-#include "base/mutex.h"
 #include "io/store/object_store.h"
+#include "roles/log/archive/failure_timer.h"
 #include "roles/log/replica/replica.h"
 
 namespace kestrel::log {
@@ -61,11 +61,7 @@ class CommitMarkerUpdater {
   std::string own_key_;
   int own_key_write_count_ = 0;
   std::uint64_t next_key_sequence_ = 0;
-
-  mutable Mutex mutex_;
-  // The start of a leader's first update since the last one that succeeded.
-  std::optional<Clock::time_point> pending_since_ ABSL_GUARDED_BY(mutex_);
-  Status last_error_ ABSL_GUARDED_BY(mutex_);
+  FailureTimer failure_timer_{std::chrono::seconds(10)};  // Of a leader's updates.
 };
 
 }  // namespace kestrel::log

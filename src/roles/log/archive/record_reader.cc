@@ -128,6 +128,10 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
   const RecordIndex::Block block = index_.find_block_by_position(after_position + 1);
   if (!block)
     return make_error(StatusCode::kUnavailable, "position={} is not applied", after_position + 1);
+  if (block->previous_position() > after_position) {
+    return make_error(StatusCode::kOutOfRange, "position={} precedes the restored checkpoint",
+                      after_position + 1);
+  }
   const auto entries = read_entries(*block, block->first_entry_index());
   std::vector<pb::Record> records;
   if (entries.ok()) {
@@ -195,7 +199,21 @@ Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,
                                                        LogPosition applied_position) const {
   const RecordIndex::Block block = index_.find_block_by_time(time_ms);
   if (!block) return applied_position;
-  for (LogPosition position = block->previous_position();;) {
+  LogPosition position = block->previous_position();
+  // No block describes the records of a restored checkpoint, so they are bisected.
+  if (block->previous_time_ms() >= time_ms) {
+    LogPosition end_position = std::exchange(position, 0);
+    while (position < end_position) {
+      ASSIGN_OR_RETURN(const auto records, read_records(std::midpoint(position, end_position)));
+      if (records.front().time_ms() < time_ms) {
+        position = records.front().last_position();
+      } else {
+        end_position = records.front().first_position() - 1;
+      }
+    }
+    return position;
+  }
+  while (true) {
     ASSIGN_OR_RETURN(const std::vector<pb::Record> records, read_records(position));
     for (const pb::Record& record : records) {
       if (record.time_ms() >= time_ms) return std::min(position, applied_position);

@@ -49,13 +49,15 @@ replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMe
 LeaderService::LeaderService(rpc::Server& server, rpc::Credentials credentials,
                              rpc::EventLoop& replica_loop, std::string name,
                              replica::Replica& replica, const LogStateMachine& state_machine,
-                             RecordReader reader, store::ObjectStore& store)
+                             RecordReader reader, const CheckpointWriter& checkpoint_writer,
+                             store::ObjectStore& store)
     : name_(std::move(name)),
       credentials_(std::move(credentials)),
       replica_loop_(replica_loop),
       replica_(replica),
       state_machine_(state_machine),
       reader_(reader),
+      checkpoint_writer_(checkpoint_writer),
       batcher_(replica_loop, {}, std::bind_front(&replica::Replica::propose, &replica)),
       object_admission_(store,
                         [&] { return check_store_is_current(store, replica.get_status()); }) {
@@ -133,8 +135,9 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
   add_confirmed_handler(
       server, log_methods::kGetManifest,
       [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
-        manifest_workers_.submit_request(respond, [=] {
+        manifest_workers_.submit_request(respond, [=, needs = checkpoint_writer_.get_needs()] {
           pb::ManifestResponse response;
+          if (needs) *response.mutable_checkpoint_needs() = *needs;
           *response.mutable_manifest() = *state.manifest;
           *response.mutable_schema() = state.schema->get_message();
           response.set_commit_position(state.position);

@@ -4,6 +4,7 @@
 #include "roles/log/admission/proposal_batcher.h"
 #include "roles/log/admission/rule_budget.h"
 #include "roles/log/admission/write_pacer.h"
+#include "roles/log/archive/checkpoint_writer.h"
 #include "roles/log/archive/record_reader.h"
 #include "roles/log/service/leader_clock.h"
 #include "roles/log/service/node_table.h"
@@ -18,7 +19,8 @@ class LeaderService {
  public:
   LeaderService(rpc::Server& server, rpc::Credentials credentials, rpc::EventLoop& replica_loop,
                 std::string name, replica::Replica& replica, const LogStateMachine& state_machine,
-                RecordReader reader, store::ObjectStore& store);
+                RecordReader reader, const CheckpointWriter& checkpoint_writer,
+                store::ObjectStore& store);
 
  private:
   void add_confirmed_handlers(rpc::Server& server);
@@ -55,6 +57,7 @@ class LeaderService {
   replica::Replica& replica_;
   const LogStateMachine& state_machine_;
   const RecordReader reader_;
+  const CheckpointWriter& checkpoint_writer_;
   const LeaderClock clock_;
   ProposalBatcher batcher_;
   WritePacer pacer_;

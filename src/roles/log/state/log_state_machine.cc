@@ -65,6 +65,19 @@ LogState compute_rules(const StateSummary& summary) {
   return state;
 }
 
+replica::SnapshotWriter make_snapshot_writer(std::vector<SnapshotPart> parts, bool is_open) {
+  return [parts = std::move(parts), is_open](const replica::BlockSink& sink) {
+    for (const SnapshotPart& write_part : parts) {
+      RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
+        block.set_format_version(kSnapshotFormatVersion);
+        block.set_is_open(is_open);
+        return sink(block.SerializeAsString());
+      }));
+    }
+    return Status();
+  };
+}
+
 // Blocks need not be sorted, so an insertion can rewrite the whole set and must be large.
 class ProductSetLoader {
  public:
@@ -124,6 +137,9 @@ pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
                                                   const replica::CommittedEntry& entry) {
   if (command.has_restored_records())
     return apply_restored_records(*command.mutable_restored_records());
+  if (command.has_restored_part()) return add_restored_part(*command.mutable_restored_part());
+  if (command.has_adopt_checkpoint())
+    return adopt_checkpoint(command.adopt_checkpoint(), entry.index);
   advance_version_time(entry.time_ms);
   if (command.has_open_log()) {
     is_open_ = true;
@@ -361,6 +377,42 @@ pb::AppendResponse LogStateMachine::apply_restored_records(pb::RecordList& list)
   return make_acceptance(state_.position);
 }
 
+pb::AppendResponse LogStateMachine::add_restored_part(pb::CheckpointPart& part) {
+  if (is_open_ || state_.position > 0)
+    return make_rejection(pb::APPEND_OUTCOME_INVALID, "the log is not empty");
+  // Each leader begins anew.
+  if (part.index() == 0) restored_parts_.clear();
+  if (part.index() != restored_parts_.size()) {
+    return make_rejection(
+        pb::APPEND_OUTCOME_INVALID,
+        fmt::format("checkpoint part index={} expected={}", part.index(), restored_parts_.size()));
+  }
+  restored_parts_.push_back(std::make_shared<std::string>(std::move(*part.mutable_data())));
+  return make_acceptance(0);
+}
+
+pb::AppendResponse LogStateMachine::adopt_checkpoint(const pb::CheckpointAdoption& adoption,
+                                                     replica::EntryIndex index) {
+  if (is_open_ || state_.position > 0 || restored_parts_.size() != adoption.part_count()) {
+    return make_rejection(
+        pb::APPEND_OUTCOME_INVALID,
+        fmt::format("cannot adopt a checkpoint: position={} part_count={} expected={}",
+                    state_.position, restored_parts_.size(), adoption.part_count()));
+  }
+  archive::StateBlockReader reader(std::exchange(restored_parts_, {}));
+  pb::LogSnapshotBlock history;
+  history.set_format_version(kSnapshotFormatVersion);
+  *history.mutable_restored_history() = adoption.history();
+  std::optional<std::string> first_block = history.SerializeAsString();
+  const Status status = restore_snapshot(index, [&]() -> Result<std::optional<std::string>> {
+    if (first_block) return std::exchange(first_block, std::nullopt);
+    return reader.read_block();
+  });
+  KESTREL_CHECK(status.ok() && state_.position == adoption.history().last_position(),
+                "inconsistent checkpoint: position={} {}", state_.position, get_message(status));
+  return make_acceptance(state_.position);
+}
+
 std::optional<pb::AppendResponse> LogStateMachine::check_upload(
     const pb::ImageUpload& upload) const {
   const int image_count = upload.image_ids_size();
@@ -564,7 +616,7 @@ LogState LogStateMachine::compute_state() const {
   return state;
 }
 
-replica::SnapshotWriter LogStateMachine::capture_snapshot() {
+std::vector<SnapshotPart> LogStateMachine::capture_record_state() const {
   std::vector<SnapshotPart> parts;
   parts.emplace_back([summary = get_summary()](const SnapshotSink& sink) {
     const LogState state = compute_rules(summary);
@@ -584,23 +636,26 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   if (get_required_feature_level() >= manifest::kImportLevel) {
     parts.push_back(overrides_.capture_snapshot());
   }
+  parts.push_back(attribute_versions_.capture_snapshot());
+  parts.push_back(versions_.capture_snapshot());
+  if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
+  return parts;
+}
+
+CapturedCheckpoint LogStateMachine::capture_checkpoint() const {
+  return {state_, make_snapshot_writer(capture_record_state(), /*is_open=*/false)};
+}
+
+replica::SnapshotWriter LogStateMachine::capture_snapshot() {
+  std::vector<SnapshotPart> parts = capture_record_state();
   parts.push_back(index_.capture_snapshot());
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
   parts.push_back(scans_.capture_snapshot());
-  parts.push_back(attribute_versions_.capture_snapshot());
-  parts.push_back(versions_.capture_snapshot());
-  if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
-  return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
-    for (const SnapshotPart& write_part : parts) {
-      RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
-        block.set_format_version(kSnapshotFormatVersion);
-        block.set_is_open(is_open);
-        return sink(block.SerializeAsString());
-      }));
-    }
-    return Status();
-  };
+  parts.push_back(make_snapshot_part(restored_parts_, 1, [](const std::string& data, auto& block) {
+    block.add_restored_parts(data);
+  }));
+  return make_snapshot_writer(std::move(parts), is_open_);
 }
 
 Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
@@ -613,6 +668,8 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   attribute_versions_.clear_versions();
   const VersionTable empty_versions = versions_;
   staged_versions_.reset();
+  restored_parts_.clear();
+  pb::RecordHistory restored_history;
   std::vector<pb::IndexBlock> index_blocks;
   ProductSetLoader delisted;
   std::optional<ProductSetLoader> staged_delisted;
@@ -633,6 +690,9 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     (block.are_delistings_staged() ? *staged_delisted : delisted).add_block(block);
     if (block.has_recent_overrides()) overrides.emplace(block.recent_overrides());
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
+    if (block.has_restored_history()) restored_history = block.restored_history();
+    for (std::string& data : *block.mutable_restored_parts())
+      restored_parts_.push_back(std::make_shared<std::string>(std::move(data)));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
     if (block.has_merchant_scans()) scans_.restore_block(block.merchant_scans());
@@ -654,7 +714,8 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   staged_delisted_products_.reset();
   if (staged_delisted) staged_delisted_products_ = staged_delisted->finish_set();
   overrides_ = overrides.value_or(OverrideWindow(state_.position));
-  index_.replace_blocks(std::move(index_blocks), state_.uploaded_image_count);
+  index_.replace_blocks(std::move(index_blocks), state_.uploaded_image_count,
+                        std::move(restored_history));
   publish_changes();
   return {};
 }

@@ -2,6 +2,7 @@
 // and clocks. Replicas store commands forever, so a release must not change their outcomes.
 #pragma once
 
+#include "cluster/archive/checkpoint.h"
 #include "cluster/log_client/log_state.h"
 #include "roles/log/replica/state_machine.h"
 #include "roles/log/state/attribute_versions.h"
@@ -35,6 +36,12 @@ struct StateSummary {
   TimeMs oldest_attribute_version_age_ms = 0;
 };
 
+// The state that the records up to state.position determine, without the index.
+struct CapturedCheckpoint {
+  LogState state;  // With empty rules.
+  replica::SnapshotWriter write_state;
+};
+
 // Returns the rejection, if any.
 std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
                                                      const pb::ImageUpload& upload);
@@ -60,6 +67,8 @@ class LogStateMachine final : public replica::StateMachine {
   std::string apply_entry(const replica::CommittedEntry& entry) override;
   replica::SnapshotWriter capture_snapshot() override;
   Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+  // Quick, like capture_snapshot.
+  CapturedCheckpoint capture_checkpoint() const;
   std::uint32_t get_required_feature_level() const override {
     return state_.manifest->feature_level();
   }
@@ -82,6 +91,9 @@ class LogStateMachine final : public replica::StateMachine {
   pb::AppendResponse apply_attribute_changes(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_restored_records(pb::RecordList& list);
+  pb::AppendResponse add_restored_part(pb::CheckpointPart& part);
+  pb::AppendResponse adopt_checkpoint(const pb::CheckpointAdoption& adoption,
+                                      replica::EntryIndex index);
   // Requires a versioned deletion of merchants without stale items.
   pb::AppendResponse apply_merchant_deletion(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_scan_page(pb::Write write, TimeMs time_ms);
@@ -102,6 +114,8 @@ class LogStateMachine final : public replica::StateMachine {
   void advance_version_time(TimeMs time_ms);
   Status commit_record(pb::Record record);
   void publish_changes();
+  // Whatever a record changes must be among these parts, or a checkpoint would lack it.
+  std::vector<SnapshotPart> capture_record_state() const;
 
   const RecordListener listener_;
   const std::size_t max_key_count_;
@@ -120,6 +134,7 @@ class LogStateMachine final : public replica::StateMachine {
   AttributeVersions attribute_versions_;
   MerchantScans scans_;
   RecordIndex index_;
+  archive::StateBlockReader::Parts restored_parts_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
   std::shared_ptr<std::vector<pb::Record>> entry_records_ =
       std::make_shared<std::vector<pb::Record>>();

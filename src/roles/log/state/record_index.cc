@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "cluster/archive/record_history.h"
 #include "cluster/record/import_overrides.h"
 #include "cluster/record/merchant_scan.h"
 #include "cluster/record/versions.h"
@@ -23,9 +24,7 @@ void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
 }
 
 std::uint64_t find_term(const pb::IndexBlock& block, LogPosition position) {
-  const auto& starts = block.term_starts();
-  const auto next = std::ranges::upper_bound(starts, position, {}, &pb::TermStart::position);
-  return next == starts.begin() ? 0 : std::prev(next)->term();
+  return archive::find_term(block.term_starts(), position);
 }
 
 std::uint32_t compute_record_checksum(const pb::Record& record) {
@@ -218,11 +217,8 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   // Several records in one entry have a term, or are restored and the same in every history.
   if (records.size() == 1 && records[0].term() == 0) add_record_checksum(records[0], block);
   for (const pb::Record& record : records) {
-    if (record.term() != find_term(block, record.first_position())) {
-      pb::TermStart& start = *block.add_term_starts();
-      start.set_position(record.first_position());
-      start.set_term(record.term());
-    }
+    for (auto* starts : {block.mutable_term_starts(), history_.mutable_term_starts()})
+      archive::add_term_start(record.first_position(), record.term(), *starts);
     for (const std::uint32_t index : record.write().upload_images().delisted_indexes()) {
       block.add_delisted_position_offsets(record.first_position() + index -
                                           block.previous_position());
@@ -269,12 +265,20 @@ std::pair<RecordIndex::Block, std::uint64_t> RecordIndex::find_block_and_image_c
 }
 
 bool RecordIndex::matches_record(const pb::Record& record) const {
+  if (const std::lock_guard lock(mutex_);
+      record.last_position() <= restored_history_.last_position())
+    return record.term() == archive::find_term(history_.term_starts(), record.first_position());
   const Block block = find_block_by_position(record.last_position());
   return block && record.first_position() > block->previous_position() &&
          record.time_ms() >= block->previous_time_ms() &&
          record.time_ms() <= block->last_time_ms() &&
          record.term() == find_term(*block, record.first_position()) &&
          matches_checksum(*block, record);
+}
+
+pb::RecordHistory RecordIndex::get_history(LogPosition last_position) const {
+  const std::lock_guard lock(mutex_);
+  return archive::truncate_history(history_, last_position);
 }
 
 std::optional<pb::Record> RecordIndex::find_block_end(LogPosition position) const {
@@ -302,17 +306,34 @@ SnapshotPart RecordIndex::capture_snapshot() const {
   if (!blocks.empty()) blocks.back() = std::make_shared<pb::IndexBlock>(*blocks.back());
   // An index block can hold 2 MB of kept products, and a snapshot block must fit one frame.
   constexpr std::size_t kIndexBlockCount = 16;
-  return make_snapshot_part(
+  SnapshotPart write_blocks = make_snapshot_part(
       std::move(blocks), kIndexBlockCount,
       [](const auto& index_block, auto& block) { *block.add_index_blocks() = index_block; });
+  if (restored_history_.last_position() == 0) return write_blocks;
+  return [write_blocks = std::move(write_blocks),
+          history = restored_history_](const SnapshotSink& sink) {
+    pb::LogSnapshotBlock block;
+    *block.mutable_restored_history() = history;
+    RETURN_IF_ERROR(sink(std::move(block)));
+    return write_blocks(sink);
+  };
 }
 
 void RecordIndex::replace_blocks(std::vector<pb::IndexBlock> blocks,
-                                 std::uint64_t uploaded_image_count) {
+                                 std::uint64_t uploaded_image_count,
+                                 pb::RecordHistory restored_history) {
   const std::lock_guard lock(mutex_);
   uploaded_image_count_ = uploaded_image_count;
+  restored_history_ = std::move(restored_history);
+  archive::TermStarts& starts = *history_.mutable_term_starts() = restored_history_.term_starts();
   blocks_.clear();
-  for (auto& block : blocks) blocks_.push_back(std::make_shared<pb::IndexBlock>(std::move(block)));
+  for (pb::IndexBlock& block : blocks) {
+    const LogPosition first_position = block.previous_position() + 1;
+    archive::add_term_start(first_position, find_term(block, first_position), starts);
+    for (const pb::TermStart& start : block.term_starts())
+      archive::add_term_start(start.position(), start.term(), starts);
+    blocks_.push_back(std::make_shared<pb::IndexBlock>(std::move(block)));
+  }
 }
 
 }  // namespace kestrel::log

@@ -72,6 +72,8 @@ class RecordIndex {
   // the archived records that a forced recovery gave up. A record without a term is identified by
   // its checksum, unless a release before 0.4.0 indexed it.
   bool matches_record(const pb::Record& record) const;
+  // Requires that `last_position` is applied.
+  pb::RecordHistory get_history(LogPosition last_position) const;
   // Returns the last position, the time and the term of the record that ends a block at `position`.
   std::optional<pb::Record> find_block_end(LogPosition position) const;
   // Returns the first entry from which the records after `position` are derived, future ones
@@ -80,7 +82,9 @@ class RecordIndex {
                                                 replica::EntryIndex next_index) const;
 
   SnapshotPart capture_snapshot() const;
-  void replace_blocks(std::vector<pb::IndexBlock> blocks, std::uint64_t uploaded_image_count);
+  // `restored_history` is that of the checkpoint that the log began with. It has no blocks.
+  void replace_blocks(std::vector<pb::IndexBlock> blocks, std::uint64_t uploaded_image_count,
+                      pb::RecordHistory restored_history = {});
 
  private:
   template <typename Value>
@@ -93,6 +97,8 @@ class RecordIndex {
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<pb::IndexBlock>> blocks_;  // Only the last one changes.
   std::uint64_t uploaded_image_count_ = 0;               // Of the last record.
+  pb::RecordHistory restored_history_;
+  pb::RecordHistory history_;  // Of all records. Has no last_position.
 };
 
 }  // namespace kestrel::log

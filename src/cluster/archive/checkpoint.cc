@@ -1,0 +1,132 @@
+#include "cluster/archive/checkpoint.h"
+
+#include <cstring>
+
+#include "base/bytes.h"
+#include "cluster/archive/envelope.h"
+
+namespace kestrel::archive {
+namespace {
+
+constexpr std::string_view kCheckpointMagic = "KCKP";
+constexpr std::string_view kPartMagic = "KCKS";
+
+}  // namespace
+
+std::string format_checkpoint_key(std::uint64_t term, std::uint64_t sequence) {
+  return fmt::format("{}{:020}-{:020}", kCheckpointKeyPrefix, term, sequence);
+}
+
+Result<std::vector<std::string>> list_checkpoint_keys(store::ObjectStore& store) {
+  ASSIGN_OR_RETURN(const auto objects, store.list_objects(kCheckpointKeyPrefix));
+  std::vector<std::string> keys;
+  for (const store::ObjectInfo& object : objects) {
+    if (object.key.find('.') == std::string::npos) keys.push_back(object.key);
+  }
+  return keys;
+}
+
+Result<pb::Checkpoint> write_checkpoint(
+    store::ObjectStore& store, const std::string& key, pb::Checkpoint checkpoint,
+    const std::function<Status(const StateBlockSink&)>& write_state, std::size_t part_bytes) {
+  pb::CheckpointPart part;
+  const auto finish_part = [&]() -> Status {
+    ASSIGN_OR_RETURN(
+        *checkpoint.add_parts(),
+        write_checkpoint_part(store, fmt::format("{}.{:06}", key, part.index()), part));
+    part.set_index(part.index() + 1);
+    part.clear_data();
+    return {};
+  };
+  const auto append_bytes = [&](std::string_view bytes) -> Status {
+    while (!bytes.empty()) {
+      if (part.data().size() == part_bytes) RETURN_IF_ERROR(finish_part());
+      const std::size_t size = std::min(bytes.size(), part_bytes - part.data().size());
+      part.mutable_data()->append(bytes.substr(0, size));
+      bytes.remove_prefix(size);
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(write_state([&](std::string_view block) {
+    const std::uint64_t size = block.size();
+    RETURN_IF_ERROR(append_bytes(view_object_bytes(size)));
+    return append_bytes(block);
+  }));
+  RETURN_IF_ERROR(finish_part());
+  RETURN_IF_ERROR(put_verified_object(store, key, encode_envelope(kCheckpointMagic, checkpoint)));
+  return checkpoint;
+}
+
+Result<pb::Checkpoint> read_checkpoint(store::ObjectStore& store, const std::string& key) {
+  ASSIGN_OR_RETURN(const std::string bytes, store.get_object(key));
+  pb::Checkpoint checkpoint;
+  RETURN_IF_ERROR(decode_envelope(kCheckpointMagic, key, bytes, checkpoint));
+  return checkpoint;
+}
+
+Result<pb::CheckpointPart> read_checkpoint_part(store::ObjectStore& store,
+                                                const pb::ObjectReference& reference) {
+  ASSIGN_OR_RETURN(const std::string bytes, store.get_object(reference.key()));
+  if (compute_checksum(bytes) != reference.checksum()) {
+    return make_error(StatusCode::kDataLoss, "checksum mismatch: key={} size={}", reference.key(),
+                      bytes.size());
+  }
+  pb::CheckpointPart part;
+  RETURN_IF_ERROR(decode_envelope(kPartMagic, reference.key(), bytes, part));
+  return part;
+}
+
+Result<pb::ObjectReference> write_checkpoint_part(store::ObjectStore& store, const std::string& key,
+                                                  const pb::CheckpointPart& part) {
+  const std::string bytes = encode_envelope(kPartMagic, part);
+  RETURN_IF_ERROR(put_verified_object(store, key, bytes));
+  pb::ObjectReference reference;
+  reference.set_key(key);
+  reference.set_size_bytes(bytes.size());
+  reference.set_checksum(compute_checksum(bytes));
+  return reference;
+}
+
+Status delete_checkpoint(store::ObjectStore& store, const std::string& key) {
+  ASSIGN_OR_RETURN(const auto objects, store.list_objects(key));
+  for (const store::ObjectInfo& object : objects) RETURN_IF_ERROR(store.delete_object(object.key));
+  return {};
+}
+
+// A checkpoint's key precedes those of its parts, so none is left without them.
+Status delete_earlier_checkpoints(store::ObjectStore& store, const std::string& key) {
+  ASSIGN_OR_RETURN(const auto objects, store.list_objects(kCheckpointKeyPrefix));
+  for (const store::ObjectInfo& object : objects) {
+    if (object.key < key) RETURN_IF_ERROR(store.delete_object(object.key));
+  }
+  return {};
+}
+
+Result<std::optional<std::string>> StateBlockReader::read_block() {
+  if (part_index_ == parts_.size()) return std::nullopt;
+  std::uint64_t size = 0;
+  ASSIGN_OR_RETURN(const std::string header, read_bytes(sizeof(size)));
+  std::memcpy(&size, header.data(), sizeof(size));
+  ASSIGN_OR_RETURN(std::string block, read_bytes(size));
+  return block;
+}
+
+Result<std::string> StateBlockReader::read_bytes(std::uint64_t size) {
+  std::string bytes;
+  while (bytes.size() < size) {
+    if (part_index_ == parts_.size()) {
+      return make_error(StatusCode::kDataLoss, "the checkpoint ends within a block: part_count={}",
+                        parts_.size());
+    }
+    const std::string_view data =
+        std::string_view(*parts_[part_index_]).substr(offset_, size - bytes.size());
+    bytes += data;
+    offset_ += data.size();
+    if (offset_ < parts_[part_index_]->size()) continue;
+    parts_[part_index_++].reset();
+    offset_ = 0;
+  }
+  return bytes;
+}
+
+}  // namespace kestrel::archive

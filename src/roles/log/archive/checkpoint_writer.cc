@@ -1,0 +1,140 @@
+#include "roles/log/archive/checkpoint_writer.h"
+
+#include "cluster/archive/checkpoint_needs.h"
+#include "roles/log/archive/commit_marker.h"
+
+namespace kestrel::log {
+namespace {
+
+// Bounds the records that a restore replays, unless the pace below permits no checkpoint sooner.
+constexpr std::chrono::seconds kMaxCheckpointAge{60};
+// Checkpoints take at most 4 MB/s of the store, on average.
+constexpr std::uint64_t kCheckpointBytesPerMs = 4000;
+constexpr std::chrono::milliseconds kMinCheckpointInterval{1000};
+
+}  // namespace
+
+CheckpointWriter::CheckpointWriter(config::Settings settings, const LogStateMachine& state_machine,
+                                   Capture capture, const replica::Replica& replica,
+                                   std::shared_ptr<store::ObjectStore> store,
+                                   const TailWriter& tail_writer, std::size_t part_bytes)
+    : settings_(std::move(settings)),
+      state_machine_(state_machine),
+      capture_(std::move(capture)),
+      replica_(replica),
+      store_(std::move(store)),
+      tail_writer_(tail_writer),
+      part_bytes_(part_bytes) {}
+
+Status CheckpointWriter::run_step(Clock::time_point now, const std::stop_token& stop_token) {
+  const replica::ReplicaStatus status = replica_.get_status();
+  // A head shows that the store is this log's, and that the feature level permits checkpoints.
+  const LogPosition stored_position = tail_writer_.get_stored_position(status.term);
+  if (!status.is_leader || stored_position == 0) {
+    candidate_.reset();
+    set_counting_checkpoint(nullptr);
+    return {};
+  }
+  if (candidate_ && candidate_->term != status.term) candidate_.reset();
+  const auto counting = get_counting_checkpoint();
+  if (!candidate_ && (!counting || is_outdated(*counting, now))) {
+    if (now >= next_write_time_) write_status_ = write_candidate(status.term, now, stop_token);
+    RETURN_IF_ERROR(write_status_);
+  }
+  if (candidate_) return stored_position >= candidate_->position ? promote_candidate() : Status();
+  if (!counting || now < next_scrub_time_) return {};
+  next_scrub_time_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
+  Status result = scrub_checkpoint(*counting);
+  if (!result.ok() && !absl::IsUnavailable(result)) set_counting_checkpoint(nullptr);
+  return result;
+}
+
+std::optional<pb::CheckpointNeeds> CheckpointWriter::get_needs() const {
+  const auto counting = get_counting_checkpoint();
+  return counting ? std::optional(counting->needs) : std::nullopt;
+}
+
+LogPosition CheckpointWriter::get_position() const {
+  const auto counting = get_counting_checkpoint();
+  return counting ? counting->position : 0;
+}
+
+std::shared_ptr<const CheckpointWriter::StoredCheckpoint>
+CheckpointWriter::get_counting_checkpoint() const {
+  const std::uint64_t term = replica_.get_status().term;
+  const MutexLock lock(mutex_);
+  return counting_ && counting_->term == term ? counting_ : nullptr;
+}
+
+void CheckpointWriter::set_counting_checkpoint(std::shared_ptr<const StoredCheckpoint> checkpoint) {
+  compared_manifest_.reset();
+  const MutexLock lock(mutex_);
+  counting_ = std::move(checkpoint);
+}
+
+// Garbage collection waits for a checkpoint with other needs.
+bool CheckpointWriter::is_outdated(const StoredCheckpoint& checkpoint, Clock::time_point now) {
+  const LogState state = state_machine_.get_summary().state;
+  if (state.position > checkpoint.position && now >= checkpoint.time + kMaxCheckpointAge)
+    return true;
+  if (state.manifest == compared_manifest_) return false;
+  if (archive::list_checkpoint_needs(*state.manifest).SerializeAsString() !=
+      checkpoint.needs.SerializeAsString()) {
+    return true;
+  }
+  compared_manifest_ = state.manifest;
+  return false;
+}
+
+Status CheckpointWriter::write_candidate(std::uint64_t term, Clock::time_point now,
+                                         const std::stop_token& stop_token) {
+  next_write_time_ = now + kMinCheckpointInterval;
+  RETURN_IF_ERROR(check_store_is_current(*store_, replica_.get_status()));
+  const CapturedCheckpoint captured = capture_();
+  pb::Checkpoint checkpoint;
+  *checkpoint.mutable_history() = state_machine_.get_index().get_history(captured.state.position);
+  checkpoint.set_time_ms(captured.state.time_ms);
+  *checkpoint.mutable_manifest() = *captured.state.manifest;
+  std::uint64_t size_bytes = checkpoint.ByteSizeLong();
+  const auto write_state = [&](const archive::StateBlockSink& sink) {
+    return captured.write_state([&](std::string_view block) {
+      size_bytes += block.size();
+      return stop_token.stop_requested() ? absl::CancelledError("the node is stopping")
+                                         : sink(block);
+    });
+  };
+  // A failed write may still arrive, so no key is used twice.
+  const std::string key = archive::format_checkpoint_key(term, next_sequence_++);
+  const Result<pb::Checkpoint> stored =
+      archive::write_checkpoint(*store_, key, std::move(checkpoint), write_state, part_bytes_);
+  next_write_time_ += std::chrono::milliseconds(size_bytes / kCheckpointBytesPerMs);
+  if (!stored.ok()) {
+    // Repeated failures must not fill the store. The next checkpoint deletes what this leaves.
+    archive::delete_checkpoint(*store_, key).IgnoreError();
+    return stored.status();
+  }
+  candidate_ = std::make_shared<StoredCheckpoint>(
+      StoredCheckpoint{.term = term,
+                       .key = key,
+                       .position = captured.state.position,
+                       .parts = {stored->parts().begin(), stored->parts().end()},
+                       .needs = archive::list_checkpoint_needs(stored->manifest()),
+                       .time = now});
+  next_scrub_time_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
+  return {};
+}
+
+Status CheckpointWriter::promote_candidate() {
+  RETURN_IF_ERROR(check_store_is_current(*store_, replica_.get_status()));
+  const std::string key = candidate_->key;
+  set_counting_checkpoint(std::exchange(candidate_, nullptr));
+  return archive::delete_earlier_checkpoints(*store_, key);
+}
+
+Status CheckpointWriter::scrub_checkpoint(const StoredCheckpoint& checkpoint) {
+  RETURN_IF_ERROR(archive::read_checkpoint(*store_, checkpoint.key).status());
+  const pb::ObjectReference& part = checkpoint.parts[scrub_count_++ % checkpoint.parts.size()];
+  return archive::read_checkpoint_part(*store_, part).status();
+}
+
+}  // namespace kestrel::log

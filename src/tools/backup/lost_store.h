@@ -1,0 +1,66 @@
+#pragma once
+
+#include "cluster/archive/tail.h"
+#include "cluster/proto/log_storage.pb.h"
+
+namespace kestrel::backup {
+
+// The state that the object store of a lost cluster holds. It only reads that store, and gives the
+// same results each time while the store does not change. See docs/formats/checkpoint.md.
+class LostStore {
+ public:
+  // Finds the newest state, or the one after the last record that ends at or before
+  // `max_position`. Returns kDataLoss if that state cannot be derived, and never an earlier one.
+  static Result<std::unique_ptr<LostStore>> open(std::shared_ptr<store::ObjectStore> store,
+                                                 std::optional<LogPosition> max_position = {});
+
+  LogPosition get_position() const { return history_.last_position(); }
+  // At get_position, without jobs and pins.
+  const pb::Manifest& get_manifest() const { return manifest_; }
+  // Has no cluster ID and no objects. Its checkpoint is as copy_checkpoint stores it, and absent if
+  // the whole log must be replayed.
+  pb::BackupDescriptor make_descriptor() const;
+
+  Status copy_checkpoint(store::ObjectStore& target) const;
+  // Stores the records that the log, the search nodes and the builders replay, as chunks.
+  // `check_target` runs before each write, on any of the threads.
+  Status copy_recent_records(archive::Archive& target, std::size_t thread_count,
+                             const std::function<Status()>& check_target) const;
+  // Stores all records that the listing of `target` lacks. If the store lacks some too, stores the
+  // others and returns kDataLoss.
+  Status copy_history(archive::Archive& target, std::size_t thread_count) const;
+
+ private:
+  using RecordVisitor = std::function<Status(pb::Record record)>;
+  using GapVisitor = std::function<Status(archive::ChunkRange gap, const Status& cause)>;
+
+  explicit LostStore(std::shared_ptr<store::ObjectStore> store)
+      : store_(std::move(store)), archive_(store_) {}
+
+  Status read_head(std::optional<LogPosition> max_position);
+  Status select_checkpoint();
+  // Sets the manifest and the time, and rounds the position down to the end of a record.
+  Status replay_manifest();
+  // Returns the history's records in one object, from the one that contains `position`.
+  Result<archive::Records> read_records_at(LogPosition position) const;
+  // Visits, in order, the records that end within `range` and the positions that the store lacks.
+  Status visit_records(archive::ChunkRange range, const RecordVisitor& visit_record,
+                       const GapVisitor& visit_gap) const;
+  // Divides the history at the ends of the store's chunks.
+  std::vector<archive::ChunkRange> list_ranges() const;
+  Status copy_ranges(const std::vector<archive::ChunkRange>& ranges, archive::Archive& target,
+                     std::size_t thread_count, const std::function<Status()>& check_target,
+                     const GapVisitor& visit_gap) const;
+
+  const std::shared_ptr<store::ObjectStore> store_;
+  mutable archive::Archive archive_;
+  std::set<archive::TailKey> tail_keys_;
+  // The position before the first one of each chunk and tail object.
+  std::set<LogPosition> object_starts_;
+  pb::RecordHistory history_;
+  std::optional<pb::Checkpoint> checkpoint_;
+  pb::Manifest manifest_;
+  TimeMs time_ms_ = 0;
+};
+
+}  // namespace kestrel::backup

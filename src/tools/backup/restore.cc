@@ -1,0 +1,220 @@
+#include "tools/backup/restore.h"
+
+#include <set>
+
+#include "base/secrets.h"
+#include "cluster/archive/markers.h"
+#include "cluster/manifest/retention.h"
+#include "cluster/ownership/log_permit.h"
+#include "tools/backup/build_objects.h"
+#include "tools/backup/lost_store.h"
+#include "tools/backup/object_copy.h"
+#include "tools/backup/target_checks.h"
+
+namespace kestrel::backup {
+namespace {
+
+using ownership::OwnedStore;
+
+constexpr std::size_t kRecordCopyThreadCount = 4;
+
+// Releases up to 0.3.0 claimed no origin, so their restore of another backup may have left chunks.
+Status check_no_other_chunks(store::ObjectStore& store, const pb::BackupDescriptor& descriptor) {
+  ASSIGN_OR_RETURN(const auto chunks, store.list_objects(archive::kChunkKeyPrefix));
+  std::set<std::string_view> expected_keys;
+  for (const pb::ObjectReference& object : descriptor.objects()) expected_keys.insert(object.key());
+  for (const store::ObjectInfo& chunk : chunks) {
+    if (expected_keys.contains(chunk.key)) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "url={} holds key={} from the restore of another backup; finish that restore, or create a "
+        "cluster with a new store.url and empty data directories",
+        store.get_url(), chunk.key);
+  }
+  return {};
+}
+
+// The owner marker tells an outage from a missing object.
+std::shared_ptr<OwnedStore> open_input(store::ObjectStore& input, const std::string& owner) {
+  return std::make_shared<OwnedStore>(
+      std::shared_ptr<store::ObjectStore>(std::shared_ptr<void>(), &input), owner,
+      OwnedStore::Writes::kRequired, store::kLongRetryTimeout);
+}
+
+// Returns the ID of the cluster that has run on `input`, if any.
+Result<std::optional<std::string>> read_cluster_id(store::ObjectStore& input) {
+  return open_input(input, "")->read_marker(archive::kCreationMarkerKey);
+}
+
+// Every run that passes this writes the same bytes, and none deletes.
+Status claim_target(OwnedStore& target, const pb::BackupDescriptor& descriptor) {
+  RETURN_IF_ERROR(check_store_unused(target));
+  return archive::claim_origin(target, descriptor);
+}
+
+Status mark_restore_begun(OwnedStore& target) {
+  const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
+  return absl::IsAlreadyExists(status) ? Status() : status;
+}
+
+// `copied` is `descriptor` with every object that was copied.
+Status permit_start(OwnedStore& target, const pb::BackupDescriptor& descriptor,
+                    const pb::BackupDescriptor& copied) {
+  RETURN_IF_ERROR(claim_target(target, descriptor));
+  RETURN_IF_ERROR(check_objects_exist(target, copied));
+  // The log waits for the descriptor, so it cannot use the store before the permit is written.
+  RETURN_IF_ERROR(ownership::issue_log_permit(target));
+  return archive::write_descriptor(target, archive::kRestoreMarkerKey, descriptor);
+}
+
+Status copy_backup(OwnedStore& target, store::ObjectStore& input,
+                   const pb::BackupDescriptor& descriptor) {
+  // Release 0.1.0 wrote no owner marker.
+  const auto owned_input =
+      open_input(input, ownership::format_backup_owner(descriptor.cluster_id()));
+  store::ObjectStore& source = owned_input->check_owner().ok() ? *owned_input : input;
+  RETURN_IF_ERROR(mark_restore_begun(target));
+  RETURN_IF_ERROR(check_no_other_chunks(target, descriptor));
+  const auto check_target = [&] { return claim_target(target, descriptor); };
+  RETURN_IF_ERROR(check_target());
+  std::vector objects(descriptor.objects().begin(), descriptor.objects().end());
+  RETURN_IF_ERROR(copy_objects(source, target, objects, {.check_target = check_target}));
+  return permit_start(target, descriptor, descriptor);
+}
+
+// A restore from the object store of a lost cluster.
+class StoreRestore {
+ public:
+  StoreRestore(std::shared_ptr<OwnedStore> target, store::ObjectStore& input,
+               std::string cluster_id)
+      : target_(std::move(target)),
+        source_(open_input(input, cluster_id)),
+        cluster_id_(std::move(cluster_id)),
+        archive_(target_) {}
+
+  Status select_state(std::optional<LogPosition> max_position) {
+    ASSIGN_OR_RETURN(lost_, LostStore::open(source_, max_position));
+    descriptor_ = lost_->make_descriptor();
+    descriptor_.set_cluster_id(cluster_id_);
+    return {};
+  }
+
+  const pb::BackupDescriptor& get_descriptor() const { return descriptor_; }
+
+  // Copies what the cluster needs to start. Returns the descriptor with the copied builds.
+  Result<pb::BackupDescriptor> copy_state() {
+    std::vector<pb::ObjectReference> objects = list_build_objects(lost_->get_manifest());
+    // The target stays free for another position.
+    RETURN_IF_ERROR(check_builds_listed(objects));
+    RETURN_IF_ERROR(mark_restore_begun(*target_));
+    ASSIGN_OR_RETURN(const auto origin, target_->read_marker(archive::kOriginMarkerKey));
+    if (!origin) RETURN_IF_ERROR(check_no_other_chunks(*target_, {}));
+    const auto check_target = [this] { return claim_target(*target_, descriptor_); };
+    RETURN_IF_ERROR(check_target());
+    RETURN_IF_ERROR(lost_->copy_checkpoint(*target_));
+    RETURN_IF_ERROR(lost_->copy_recent_records(archive_, kRecordCopyThreadCount, check_target));
+    RETURN_IF_ERROR(copy_objects(
+        *source_, *target_, objects,
+        {.verify_row_file = std::bind_front(verify_used_sections, std::cref(lost_->get_manifest())),
+         .check_target = check_target}));
+    pb::BackupDescriptor copied = descriptor_;
+    copied.mutable_objects()->Add(objects.begin(), objects.end());
+    RETURN_IF_ERROR(permit_start(*target_, descriptor_, copied));
+    return copied;
+  }
+
+  Status copy_history() {
+    const Status status = lost_->copy_history(archive_, kRecordCopyThreadCount);
+    return make_error(status.code(),
+                      "the cluster may run, but backups and imports need the older records too; "
+                      "keep the input, and repeat this command: {}",
+                      get_message(status));
+  }
+
+ private:
+  Status check_builds_listed(const std::vector<pb::ObjectReference>& objects) {
+    ASSIGN_OR_RETURN(const auto listed, source_->list_objects(manifest::kBuildKeyPrefix));
+    for (const pb::ObjectReference& object : objects) {
+      if (std::ranges::binary_search(listed, object.key(), {}, &store::ObjectInfo::key)) continue;
+      return make_error(StatusCode::kDataLoss,
+                        "the state at position={} needs key={}, which the input lacks; the files "
+                        "of a state before the last checkpoint are deleted once they are replaced",
+                        descriptor_.position(), object.key());
+    }
+    return {};
+  }
+
+  const std::shared_ptr<OwnedStore> target_;
+  const std::shared_ptr<OwnedStore> source_;
+  const std::string cluster_id_;
+  archive::Archive archive_;
+  std::unique_ptr<LostStore> lost_;
+  pb::BackupDescriptor descriptor_;
+};
+
+// For a cluster that has started. Returns `refusal` unless it was restored from `input`.
+Result<pb::BackupDescriptor> resume_history_copy(const config::ClusterContext& cluster,
+                                                 store::ObjectStore& input,
+                                                 const RestoreOptions& options,
+                                                 const Status& refusal) {
+  ASSIGN_OR_RETURN(const auto origin, cluster.store->read_marker(archive::kOriginMarkerKey));
+  if (!origin || *origin == archive::format_origin({})) return refusal;
+  ASSIGN_OR_RETURN(const auto cluster_id, read_cluster_id(input));
+  if (!cluster_id) return refusal;
+  StoreRestore restore(cluster.store, input, *cluster_id);
+  RETURN_IF_ERROR(restore.select_state(options.max_position));
+  if (*origin != archive::format_origin(restore.get_descriptor())) return refusal;
+  options.on_ready(restore.get_descriptor());
+  RETURN_IF_ERROR(restore.copy_history());
+  return restore.get_descriptor();
+}
+
+Status make_input_error(const Status& cause) {
+  return make_error(cause.code(),
+                    "cannot read the backup, and the cluster waits until a restore succeeds: {}",
+                    get_message(cause));
+}
+
+}  // namespace
+
+Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
+                                            store::ObjectStore& input,
+                                            const RestoreOptions& options) {
+  OwnedStore& target = *cluster.store;
+  RETURN_IF_ERROR(target.claim_store());
+  const Status usage = check_store_unused(target);
+  if (absl::IsFailedPrecondition(usage)) return resume_history_copy(cluster, input, options, usage);
+  RETURN_IF_ERROR(usage);
+  // A cluster that starts from here on waits, also while `input` is unavailable.
+  const std::string run_key = archive::kRestoreRunKeyPrefix + generate_random_token(8);
+  RETURN_IF_ERROR(target.put_object(run_key, ""));
+  Result<pb::BackupDescriptor> descriptor =
+      archive::read_descriptor(input, archive::kBackupDescriptorKey);
+  if (descriptor.ok()) {
+    if (options.max_position.value_or(descriptor->position()) != descriptor->position()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "--to-position needs a cluster's store; this backup has only position={}",
+                        descriptor->position());
+    }
+    RETURN_IF_ERROR(copy_backup(target, input, *descriptor));
+    options.on_ready(*descriptor);
+    return descriptor;
+  }
+  if (!absl::IsNotFound(descriptor.status())) return make_input_error(descriptor.status());
+  const Result<std::optional<std::string>> cluster_id = read_cluster_id(input);
+  if (!cluster_id.ok()) return make_input_error(cluster_id.status());
+  if (!*cluster_id) {
+    RETURN_IF_ERROR(target.delete_object(run_key));
+    return make_error(StatusCode::kNotFound,
+                      "the input is not a complete backup, nor a cluster's object store: {}",
+                      get_message(descriptor.status()));
+  }
+  StoreRestore restore(cluster.store, input, **cluster_id);
+  RETURN_IF_ERROR(restore.select_state(options.max_position));
+  ASSIGN_OR_RETURN(pb::BackupDescriptor copied, restore.copy_state());
+  options.on_ready(copied);
+  RETURN_IF_ERROR(restore.copy_history());
+  return copied;
+}
+
+}  // namespace kestrel::backup

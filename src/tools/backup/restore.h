@@ -1,0 +1,23 @@
+// Fills the store of a cluster that has never run, from a backup or from the object store of a lost
+// cluster. The log completes the restore at its first start. See docs/backup.md.
+#pragma once
+
+#include "cluster/config/node_context.h"
+#include "cluster/proto/log_storage.pb.h"
+
+namespace kestrel::backup {
+
+struct RestoreOptions {
+  // Only for a lost cluster's store. See LostStore::open.
+  std::optional<LogPosition> max_position = std::nullopt;
+  // Runs once the cluster may start. The older records of a lost cluster are copied afterwards.
+  std::function<void(const pb::BackupDescriptor&)> on_ready = [](const auto&) {};
+};
+
+// Verifies whatever it copies, and only reads `input`. Repeat the call after an interruption, also
+// if the cluster has started since on_ready. A store accepts only one input and position.
+Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
+                                            store::ObjectStore& input,
+                                            const RestoreOptions& options = {});
+
+}  // namespace kestrel::backup

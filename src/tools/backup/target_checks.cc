@@ -1,0 +1,44 @@
+#include "tools/backup/target_checks.h"
+
+#include <set>
+
+#include "cluster/archive/archive.h"
+#include "cluster/archive/markers.h"
+#include "cluster/manifest/retention.h"
+
+namespace kestrel::backup {
+namespace {
+
+// Returns kFailedPrecondition with `message` if the object exists.
+Status check_object_absent(store::ObjectStore& store, const char* key, const char* message) {
+  const Status status = store.get_object(key).status();
+  if (status.ok()) return absl::FailedPreconditionError(message);
+  return absl::IsNotFound(status) ? Status() : status;
+}
+
+}  // namespace
+
+Status check_store_unused(store::ObjectStore& store) {
+  RETURN_IF_ERROR(check_object_absent(store, archive::kBackupDescriptorKey,
+                                      "the target already holds a backup"));
+  return check_object_absent(store, archive::kCreationMarkerKey,
+                             "the target is the object store of a cluster that has already run; a "
+                             "restore needs a new store and empty data directories");
+}
+
+// An operator may have emptied the location while this run was stalled.
+Status check_objects_exist(store::ObjectStore& store, const pb::BackupDescriptor& descriptor) {
+  std::set<std::string> stored_keys;
+  for (const char* prefix : {manifest::kBuildKeyPrefix, archive::kChunkKeyPrefix}) {
+    ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
+    for (const store::ObjectInfo& object : objects) stored_keys.insert(object.key);
+  }
+  for (const pb::ObjectReference& object : descriptor.objects()) {
+    if (stored_keys.contains(object.key())) continue;
+    return make_error(StatusCode::kAborted, "key={} was deleted from url={} after it was copied",
+                      object.key(), store.get_url());
+  }
+  return {};
+}
+
+}  // namespace kestrel::backup

@@ -1,0 +1,14 @@
+// Checks of the store that a backup or a restore writes.
+#pragma once
+
+#include "cluster/proto/log_storage.pb.h"
+#include "io/store/object_store.h"
+
+namespace kestrel::backup {
+
+// Returns kFailedPrecondition if the store holds a backup, or a cluster has run on it.
+Status check_store_unused(store::ObjectStore& store);
+// Returns kAborted unless the store lists every object of `descriptor`.
+Status check_objects_exist(store::ObjectStore& store, const pb::BackupDescriptor& descriptor);
+
+}  // namespace kestrel::backup
