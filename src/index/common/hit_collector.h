@@ -12,6 +12,9 @@
 
 namespace kestrel::index {
 
+// A hit with at least this score is a copy of the query's own photo, such as a repost.
+inline constexpr float kMinCopyScore = 0.998F;
+
 // Keeps the best `limit` hits: highest score first, then the newest. One collector is shared by all
 // segments of a search, so each segment prunes with the others' bound, which never falls.
 //
@@ -76,6 +79,14 @@ class HitCollector {
   void raise_best_score(float score) { min_best_score_ = std::max(min_best_score_, score); }
   float get_best_score() const {
     return hits_.empty() ? min_best_score_ : std::max(min_best_score_, hits_.front().score);
+  }
+  // Like get_best_score, but passes over copies unless there is no other hit. A copy says nothing
+  // of the product's other photos, which may lie apart, so a calibrated search for those starts
+  // here.
+  float get_match_score() const {
+    const auto hit =
+        std::ranges::find_if(hits_, [](const Hit& other) { return other.score < kMinCopyScore; });
+    return hit == hits_.end() ? get_best_score() : std::max(min_best_score_, hit->score);
   }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {

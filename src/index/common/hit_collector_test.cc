@@ -44,5 +44,16 @@ TEST(HitCollectorTest, ProductOfSeveralMerchantsKeepsCandidatesAndTheBound) {
   EXPECT_THAT(list_ids(hits.list_candidates()), ElementsAre(9, 8, 7, 4));
 }
 
+TEST(HitCollectorTest, MatchScorePassesOverCopies) {
+  HitCollector hits(3, /*group_by_product=*/true);
+  hits.add_hit({.product_id = 1, .score = 0.999F});
+  EXPECT_EQ(hits.get_match_score(), 0.999F);
+  hits.add_hit({.product_id = 2, .score = 0.7F});
+  hits.add_hit({.product_id = 3, .score = 0.6F});
+  EXPECT_EQ(hits.get_match_score(), 0.7F);
+  hits.raise_best_score(0.8F);
+  EXPECT_EQ(hits.get_match_score(), 0.8F);
+}
+
 }  // namespace
 }  // namespace kestrel::index

@@ -12,7 +12,7 @@ inline float get_min_match_score(const HitCollector& hits) {
   // Without a near match, the other hits lie within this multiple of the best one's squared
   // distance. The search passes them anyway, and meets those that lie apart as a best match does.
   constexpr float kMaxSquaredDistanceRatio = 1.5F;
-  return 1 - kMaxSquaredDistanceRatio * std::max(1 - hits.get_best_score(), 0.0F);
+  return 1 - kMaxSquaredDistanceRatio * std::max(1 - hits.get_match_score(), 0.0F);
 }
 
 // Returns `query`, with that min_score if its goal is kBestMatch.
@@ -24,7 +24,7 @@ inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
 
 // True if SearchGoal::kBestMatch must follow the SearchGoal::kHits of `target`.
 inline bool needs_best_match(const SearchTarget& target, const HitCollector& hits) {
-  return target.status.ok() && hits.get_best_score() < target.sufficient_best_score;
+  return target.status.ok() && hits.get_match_score() < target.sufficient_best_score;
 }
 
 // Returns a SearchTarget::sufficient_best_score. is_covered(best_score) tells whether the finished

@@ -59,6 +59,23 @@ TEST_F(BestMatchTest, ReachesFarGroupsIfPhotosDifferTowardTheQuery) {
   EXPECT_GT(dataset::compute_recall(data_, expected, actual), 0.95);
 }
 
+TEST_F(BestMatchTest, RepostDoesNotHideTheGarmentOnAnotherBackground) {
+  data_ = dataset::make_background_dataset(40'000, 100, 0.5);
+  for (const Vector& query : data_.queries) {
+    const ImageId id = data_.rows.size();
+    data_.rows.push_back({.image_id = id, .product_id = id, .merchant_id = 1, .position = id + 1});
+    data_.rows.back().vector = encode_half_vector(add_offset(query, 10, 0.05));
+  }
+  create_index(data_.rows.size());
+  const auto search_after_repost = [&](const Vector& vector, float) {
+    const std::vector<index::Hit> hits = search_vector(vector);
+    return std::vector(hits.begin() + 1, hits.end());
+  };
+  EXPECT_LE(dataset::count_missed_matches(data_, search_after_repost), 1);
+  query_.goal = index::SearchGoal::kHits;
+  EXPECT_GT(dataset::count_missed_matches(data_, search_after_repost), 5);
+}
+
 TEST_F(BestMatchTest, FindsAMatchThatNoEdgeLeadsTo) {
   data_ = dataset::make_background_dataset(40'000, 100, 0.5);
   ASSERT_OK(build_snapshot(data_.rows, snapshot_path_, kThreadCount));

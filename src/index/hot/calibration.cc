@@ -101,12 +101,14 @@ CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
 
   // Without the planner, whose scan would hide the misses of a small index.
   std::size_t distance_count = 0;
+  float nearest_distance = 0;
   const auto search_hits = [&](const Calibration& calibration) {
     index::HitCollector hits(query.limit, query.group_by_product);
     RowMatcher matcher(data, query, hits);
     GraphSearch search(matcher, calibration);
     search.run_until(max_work);
     distance_count = search.get_visited_count();
+    nearest_distance = search.get_nearest_distance();
     return hits.is_full() ? hits.get_hits() : expected;  // The planner scans after a short result.
   };
   CalibrationSample sample{};
@@ -120,6 +122,7 @@ CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
     });
     if (step == 0) {
       sample.bound = exact.matcher.get_max_distance(hits.back().score);
+      sample.nearest_distance = nearest_distance;
       sample.min_distance_count = distance_count;
     }
     sample.sufficient_distance_count = distance_count;
@@ -214,7 +217,7 @@ void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
                                                           return sample.min_weight == 1;
                                                         }));
   const float margin =
-      std::max(select_margin(samples, deviation_count), select_margin(means, deviation_count + 1));
+      std::max(select_margin(samples, deviation_count), select_margin(means, deviation_count + 2));
   const double margin_per_doubling =
       (kProbedMargin - kMargins[0]) / std::log2(std::max(probed_work / graph_work, 1.1));
   // In a small index it stays far below the work at which the planner scans instead.
@@ -247,8 +250,12 @@ Calibration select_calibration(const IndexData& data, std::vector<CalibrationSam
         std::max<std::size_t>(sample.sufficient_distance_count, default_count) / stored_count;
     if (rank++ == stored_count * 9 / 10) calibration.near_distance = sample.bound;
   }
+  // A scan serves the far queries.
+  std::erase_if(samples, [&](const CalibrationSample& sample) {
+    return calibration.is_far(std::min(sample.bound, sample.nearest_distance));
+  });
   const std::size_t window_size = samples.size() / kSamplesPerWindowSample + 1;
-  for (std::size_t bin = Calibration::kBinCount; bin-- > 0;) {
+  for (std::size_t bin = 0; bin < Calibration::kBinCount; ++bin) {
     const auto get_offset = [=](const CalibrationSample& sample) {
       return std::abs(Calibration::convert_to_bin(sample.bound) - bin);
     };

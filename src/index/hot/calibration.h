@@ -20,8 +20,9 @@ struct CalibrationSample {
   float max_miss_count;      // Its share of the target.
   float min_weight;          // Of the unrelated photo, for its kind. 0 for a stored photo.
   std::uint32_t node_count;  // Of the index at the time.
-  // The next two describe the cheapest search, whose bound also selects a real search's bin.
+  // The next three describe the cheapest search, whose bound also selects a real search's bin.
   float bound;
+  float nearest_distance;
   std::uint32_t min_distance_count;
   std::uint32_t probed_distance_count;      // At a fixed higher margin.
   std::uint32_t sufficient_distance_count;  // Of the first search that found every hit.

@@ -11,7 +11,8 @@ namespace kestrel::hot {
 // Borrows its arguments. Not thread-safe.
 class CellScorer final : public cells::NodeScorer {
  public:
-  CellScorer(RowMatcher& matcher, const cells::StopRule& rule);
+  // The first ball shrinks as the hits improve, but not beyond `max_first_score`.
+  CellScorer(RowMatcher& matcher, const cells::StopRule& rule, float max_first_score = 1);
 
   // Returns the matcher's query without a filter.
   cells::CellQuery make_cell_query() const;
@@ -38,6 +39,7 @@ class CellScorer final : public cells::NodeScorer {
   void update_balls();
 
   RowMatcher& matcher_;
+  const float max_first_score_;
   const graph::Layer& layer_;
   simd::PrefetchBatch prefetches_;
   CandidateQueue queue_;

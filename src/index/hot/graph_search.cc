@@ -45,9 +45,6 @@ constexpr float kMinExpandedNeighborCount = 4.75F;
 constexpr float kMinCheckedNeighborCount = 3;  // The beam alone expands about this many.
 constexpr float kMaxExtension = 0.25F;
 constexpr int kBisectionStepCount = 9;
-// A best hit within this share of the bound is a clear match: the walk has expanded the neighbors
-// of any nearer row. See journal/w5-match-on-another-background.md.
-constexpr float kMaxClearMatchShare = 0.55F;
 // Above this, most products' photos differ in the query's direction, so centroids do not lead to
 // hits.
 constexpr float kMaxMeanGain = 0.5F;
@@ -73,10 +70,12 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort)
+GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort,
+                         float clear_match_share)
     : matcher_(matcher),
       queue_(matcher, walk_->get_prefetch_batch()),
       effort_(effort),
+      clear_match_share_(clear_match_share),
       calibration_(calibration),
       is_secondary_(matcher.get_collector().is_full() &&
                     matcher.get_query().limit >= kFullMarginNodeCount),
@@ -126,10 +125,15 @@ bool GraphSearch::needs_scan() const {
 }
 
 float GraphSearch::get_sufficient_best_score() const {
-  // The walk has opened only the groups of may_hold_hit.
-  const float distance = std::min(kMaxClearMatchShare * limits_.bound,
-                                  limits_.bound - (1 - high_gain_) * max_reached_radius_);
-  return distance > 0 ? graph::convert_to_cosine(distance) : INFINITY;
+  return graph::convert_to_cosine(std::min(match_distance_, clear_match_share_ * limits_.bound));
+}
+
+bool GraphSearch::select_matching_groups() {
+  if (match_distance_ >= 0) return false;
+  match_distance_ = std::min(clear_match_share_ * limits_.bound,
+                             matcher_.get_max_distance(matcher_.get_collector().get_match_score()));
+  min_deferring_gain_ = 0;
+  return select_deferred_groups();
 }
 
 bool GraphSearch::run_step() {
@@ -157,7 +161,7 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
-         extend_walk();
+         extend_walk() || select_matching_groups();
 }
 
 void GraphSearch::add_reached_nodes() {
@@ -185,7 +189,8 @@ void GraphSearch::add_reached_nodes() {
 
 inline bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
   const float weight = group.distance <= group_beam_.back() ? 1 : high_gain_;
-  return group.distance - weight * group.radius < limits_.bound;
+  return group.distance - weight * group.radius < limits_.bound ||
+         group.distance - group.radius < match_distance_;
 }
 
 bool GraphSearch::select_deferred_groups() {

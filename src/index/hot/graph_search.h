@@ -20,11 +20,17 @@
 
 namespace kestrel::hot {
 
+// At this share of the bound, the walk has expanded the neighbors of any nearer row, on any data.
+// See journal/w5-match-on-another-background.md.
+inline constexpr float kMinClearMatchShare = 0.55F;
+
 // Borrows its arguments.
 class GraphSearch {
  public:
-  // An `effort` below 1 narrows the beam. It does not scale the margins.
-  GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort = 1);
+  // An `effort` below 1 narrows the beam. It does not scale the margins. A best hit within
+  // `clear_match_share` of the bound needs no search for a better one.
+  GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort = 1,
+              float clear_match_share = kMinClearMatchShare);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` or get_max_work() in total, or until is_out_of_memory().
@@ -67,10 +73,11 @@ class GraphSearch {
   bool run_step();
   void add_reached_nodes();
   bool may_hold_hit(const graph::ReachedNode& group) const;
-  // These three return false if they have no work.
+  // These four return false if they have no work.
   bool resume_search();
   bool select_deferred_groups();
   bool add_unlinked_nodes();
+  bool select_matching_groups();
   void open_group(const graph::ReachedNode& group);
   void add_near_node(const OpenedNode& node);
   float get_near_margin() const;
@@ -87,12 +94,16 @@ class GraphSearch {
   Lease<Buffers> buffers_;
   CandidateQueue queue_;
   const float effort_;
+  const float clear_match_share_;
   const Calibration calibration_;
   float margin_ = 0;  // The calibrated margin for the current bound.
   bool is_secondary_;
   bool is_out_of_memory_ = false;
   std::size_t beam_width_;
   float expanded_distance_ = 0;  // Set by extend_walk.
+  // Once the walk has converged, a group is opened if the triangle inequality admits a member this
+  // near. The gains of other groups say nothing about that of the best match.
+  float match_distance_ = -INFINITY;
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
   std::size_t weighted_node_count_ = 0;  // At the last update_weights.

@@ -29,6 +29,7 @@ struct CellCalibration {
   cells::CalibratedRules rules;
   // The mean work of a scan for both hits of a query without a match.
   std::uint32_t scan_work = 0;
+  float clear_match_share = 0;  // See GraphSearch.
 };
 
 // Multiplies the factors, up to 1. A factor of 1 stands for a true bound, and stays.

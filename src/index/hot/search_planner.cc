@@ -78,7 +78,7 @@ class IndexSearch {
     if (query_.goal != SearchGoal::kBestMatch) {
       ASSIGN_OR_RETURN(const bool has_hits, search_graph());
       if (!has_hits) return scan_hits(&cells::CalibratedRules::last_hit);
-      if (hits_.get_best_score() >= target_.sufficient_best_score) return {};
+      if (hits_.get_match_score() >= target_.sufficient_best_score) return {};
       if (query_.goal == SearchGoal::kHits) return measure_base_distances();
     }
     // Under a cap, each hit is the best match of a merchant.
@@ -148,7 +148,10 @@ class IndexSearch {
   // Returns false if a scan must find the hits.
   Result<bool> search_graph() {
     if (is_often_interrupted() || get_max_graph_work() == 0) return false;
-    GraphSearch search(matcher_, calibration_, walk_effort_);
+    // Under a cap, a clear first hit says nothing of the other merchants' best matches.
+    const bool is_calibrated = cells_ && hits_.get_max_per_merchant() == 0;
+    GraphSearch search(matcher_, calibration_, walk_effort_,
+                       is_calibrated ? cells_->calibration.clear_match_share : kMinClearMatchShare);
     offer_own_vector();
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit =
@@ -203,10 +206,13 @@ class IndexSearch {
       rule.last_hit = scale_factors(rules.*last_hit_rule, query_.effort * widening_);
     const bool is_proof = rule.first_hit->near_factors == cells::kExactRule.near_factors;
     if (is_proof) matcher_.use_true_bounds();
-    ASSIGN_OR_RETURN(const bool has_scanned, scan_cells(rule));
+    // A match that the walk has missed may have further listings that are nearly as near.
+    const float match_score = hits_.get_match_score();
+    ASSIGN_OR_RETURN(const bool has_scanned,
+                     scan_cells(rule, seeks_last_hit || std::isinf(match_score) ? 1 : match_score));
     if (!has_scanned) return scan_exactly();
     if (is_proof) return report_proof();
-    target_.sufficient_best_score = hits_.get_best_score();
+    target_.sufficient_best_score = seeks_last_hit ? hits_.get_match_score() : match_score;
     return {};
   }
 
@@ -225,8 +231,8 @@ class IndexSearch {
   }
 
   // Returns false if an exact scan is cheaper, which may show only after the nearest cells.
-  Result<bool> scan_cells(const cells::StopRule& rule) {
-    CellScorer scorer(matcher_, rule);
+  Result<bool> scan_cells(const cells::StopRule& rule, float max_first_score = 1) {
+    CellScorer scorer(matcher_, rule, max_first_score);
     cells::CellQuery query = scorer.make_cell_query();
     CountedVector<std::uint8_t> visible_owners;
     if (tests_owners()) {
