@@ -15,7 +15,7 @@ struct ExpectedWork {
 constexpr ExpectedWork kExpectedWork[] = {
     {Tier::kHot, true, Method::kHits, 28'300},
     {Tier::kHot, false, Method::kHits, 40'600},
-    {Tier::kHot, true, Method::kTwoSteps, 41'400},
+    {Tier::kHot, true, Method::kTwoSteps, 36'400},
     {Tier::kHot, false, Method::kTwoSteps, 112'000},
     {Tier::kCold, true, Method::kHits, 273'200},
     {Tier::kCold, false, Method::kHits, 284'400},

@@ -7,14 +7,12 @@ from bench.recall.shapes import sample_directions
 from bench.recall.suite import import_rows, wait_until_indexed
 from tests.harness.images import get_hit_ids
 from tests.integration.test_later_hits_beside_a_near_match import make_photos
-from tests.known_issues.expectation import check_promise, known_issue
 
 CLUSTER_COUNT = 20
 CLUSTER_ROW_COUNT = 500
 QUERY_COUNT = 500
 
 
-@known_issue(reason="the walk ends in the cluster, and few edges lead to an isolated product")
 def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
     random = np.random.default_rng(1)
     photos, _ = make_photos(random)
@@ -35,6 +33,4 @@ def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
         scores = rows @ query
         answer = cluster.gateway.search_until_complete(query.tolist(), timeout_ms=3000)
         miss_count += scores[get_hit_ids(answer)].max() < scores.max() - 1e-4
-    check_promise(
-        miss_count < 0.01 * QUERY_COUNT, f"miss_count={miss_count} of {QUERY_COUNT} queries"
-    )
+    assert miss_count < 0.01 * QUERY_COUNT
