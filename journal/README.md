@@ -305,3 +305,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [unreadable-log-entry](unreadable-log-entry.md): An entry that no replica could read blocked new replicas and trimming
 - [withheld-clock-step](withheld-clock-step.md): A forward step of the majority's clocks could not be undone
 - [new-log-does-not-recover](new-log-does-not-recover.md): A new log did not recover in one simulated run
+- [site-loss](site-loss.md): Restoring a lost site from its object store
