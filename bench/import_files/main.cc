@@ -49,7 +49,8 @@ Status write_part(const Options& options, std::size_t file_index) {
   const bool is_read = end + kMarginRowCount > share * options.shard_index &&
                        begin < share * (options.shard_index + 1) + kMarginRowCount;
   const Path stem = Path(options.output_directory) / fmt::format("images-{:05}", file_index);
-  catalog_export::PartWriter writer(stem);
+  const catalog_export::AttributeColumns columns{pb::AttributeSchema()};
+  catalog_export::PartWriter writer(stem, columns);
   for (ImageId id = begin; id < end; ++id) {
     const TimeMs time_ms =
         options.end_time_ms -
@@ -58,7 +59,7 @@ Status write_part(const Options& options, std::size_t file_index) {
     const ImageRow row = has_vector ? synthetic::make_image_row(id, 0, time_ms)
                                     : ImageRow{id, synthetic::get_product_id(id),
                                                synthetic::get_merchant_id(id), 0, time_ms};
-    RETURN_IF_ERROR(writer.add_rows({&row, 1}));
+    RETURN_IF_ERROR(writer.add_rows({.rows = {row}}));
   }
   RETURN_IF_ERROR(writer.finish_files().status());
   for (const char* extension : {".npy", ".csv"}) {
