@@ -13,7 +13,7 @@ namespace kestrel::attributes {
 namespace {
 
 constexpr MerchantId kMerchantCount = 150;
-constexpr std::array<std::int32_t, 5> kNumbers = {INT32_MIN, -1, 0, 7, INT32_MAX};
+constexpr std::array<std::int32_t, 6> kNumbers = {INT32_MIN, -1, 0, 7, 7 + (1 << 16), INT32_MAX};
 constexpr std::array<TagIndex, 4> kTags = {0, 7, 8, 255};
 
 // Attribute 0 is an integer, and attribute 3 has tags.

@@ -1,0 +1,3 @@
+add_executable(attribute_benchmark main.cc)
+target_include_directories(attribute_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(attribute_benchmark PRIVATE kestrel_log_state)
