@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from change_feed import apply_event, apply_events, parse_rules
+from change_feed import apply_event, apply_events, find_differences, parse_rules
 from kestrel_search import Client
 from tests.harness.images import make_vector
 from tests.harness.polling import wait_until
@@ -212,3 +212,29 @@ def test_documented_commands_migrate_a_catalog(cluster, tmp_path):
         f"KESTREL_KEY={cluster.admin_key} python -m change_feed verify < events.jsonl"
     )
     assert (result.returncode, result.stdout.splitlines()[-1]) == (1, "differences=1")
+
+
+def test_attributes_reach_their_newest_values_in_any_order(cluster):
+    generator = random.Random(1)
+    client = Client(cluster.gateway.url, cluster.admin_key)
+    client.declare_attribute("price", "integer")
+    client.declare_attribute("colors", "tags")
+    for merchant_id in range(MERCHANT_COUNT):
+        apply_event(client, make_event("rules", merchant_id, 0, generator))
+    events, expected_values = [], {}
+    for sequence in range(240):
+        product_id = sequence % 40
+        values = {"price": sequence, "colors": generator.choice([None, ["red"]])}
+        event = make_event("images", product_id, sequence, generator)
+        if sequence >= 40 and generator.random() < 0.6:
+            event = {"type": "attributes", "id": product_id, "sequence": sequence}
+        events.append(event | {"attributes": values})
+        expected_values[product_id] = {name: x for name, x in values.items() if x is not None}
+    counts = apply_events(client, generator.sample(events, len(events)))
+    assert counts["stale"] > 0 and counts["invalid"] == 0
+    for product_id, values in expected_values.items():
+        for image in client.list_product_images(product_id):
+            assert client.get_image(image.image_id).attributes == values
+    assert list(find_differences(client, events)) == []
+    cluster.gateway.change_attributes("product", [7], unset=["price"])
+    assert [event["id"] for event in find_differences(client, events)] == [7]

@@ -1,6 +1,7 @@
 """Checks that the feature level waits for the last old node, and that no old node returns."""
 
 import argparse
+import itertools
 import json
 import time
 from pathlib import Path
@@ -22,6 +23,16 @@ OBSERVATION_S = 4
 ROTATION_REQUEST: tuple[str, str, Json] = ("POST", "/v1/admin/keys/feed/rotate", {})
 # It would answer a request for a proof with an approximate search.
 EXACT_SEARCH: Json = {"vector": make_vector(1), "buyer": DEFAULT_BUYER, "accuracy": "exact"}
+# It would ignore these, or apply them differently.
+ATTRIBUTE_REQUESTS: list[tuple[str, str, Json]] = [
+    ("POST", "/v1/admin/attributes", {"name": "price", "type": "integer"}),
+    ("POST", "/v1/products/attributes", {"changes": [{"product_id": 1, "version": 1}]}),
+    (
+        "POST",
+        "/v1/search",
+        {"vector": make_vector(1), "buyer": DEFAULT_BUYER, "exclude_merchant_ids": [1]},
+    ),
+]
 
 
 def get_status(cluster: Cluster) -> Json:
@@ -48,9 +59,11 @@ def send_until_available(gateway: Gateway, request: tuple[str, str, Json]) -> Re
     return wait_until(try_request, f"reply other than 503 to {request[:2]}")
 
 
-def check_rotation_is_refused(cluster: Cluster) -> None:
-    for gateway in cluster.gateways:
-        response = send_until_available(gateway, ROTATION_REQUEST)
+def check_new_features_are_refused(cluster: Cluster) -> None:
+    for gateway, request in itertools.product(
+        cluster.gateways, [ROTATION_REQUEST, *ATTRIBUTE_REQUESTS]
+    ):
+        response = send_until_available(gateway, request)
         assert response.status == 409, response
         assert "until the upgrade is finished" in response.body["error"]["message"], response
 
@@ -73,7 +86,7 @@ def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> N
                     assert get_feature_level(cluster) == old_level, f"rose after {name}"
         time.sleep(OBSERVATION_S)
         assert get_feature_level(cluster) == old_level
-        check_rotation_is_refused(cluster)
+        check_new_features_are_refused(cluster)
         check_exact_search_is_refused(cluster)
 
         restart_node(cluster, last_name, KESTREL_BINARY)
@@ -87,6 +100,10 @@ def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> N
         restart_node(cluster, last_name, KESTREL_BINARY)
         cluster.gateway.wait_for_builds()
     assert "key" in cluster.gateway.call_endpoint(*ROTATION_REQUEST)
+    for request in ATTRIBUTE_REQUESTS:
+        cluster.gateway.call_endpoint(*request)
+    with assert_promises(cluster, is_only_writer=False, uses_attributes=True):
+        cluster.gateway.run_handoff(cluster.gateway.delete_images([1]))
 
 
 def check_paused_gateway(cluster: Cluster) -> None:

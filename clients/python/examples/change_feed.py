@@ -17,7 +17,8 @@ from typing import Any
 
 import numpy as np
 
-from kestrel_search import ApiError, Client, Rules, UnavailableError, WriteResult
+from kestrel_search import ApiError, AttributeChange, Client, Rules, UnavailableError, WriteResult
+from kestrel_search.attributes import encode_values
 from kestrel_search.encoding import (
     DIMENSION,
     encode_fields,
@@ -33,7 +34,8 @@ MIN_COSINE = 0.9999  # Vectors are stored with 16-bit components.
 LIST_FIELDS = ("approved_buyers", "blocked_buyers", "excluded_regions")
 # The required and the optional fields of each type, besides type, id and sequence.
 EVENT_FIELDS = {
-    "images": (("merchant_id", "images"), ()),
+    "images": (("merchant_id", "images"), ("attributes",)),
+    "attributes": (("attributes",), ()),
     "deletion": ((), ()),
     "listing": (("listed",), ()),
     "rules": (("mode",), LIST_FIELDS),
@@ -63,6 +65,7 @@ def check_event(event: Event) -> None:
             raise ValueError(f"{name} must be a {expected_type.__name__}, got {event[name]!r:.80}")
     if event["type"] == "rules":
         parse_rules(event)
+    parse_attributes(event)
     for image in event.get("images", ()):
         check_fields(image, ("image_id", "vector"), ("category_id",))
         encode_id(image["image_id"], "image_id")
@@ -110,6 +113,15 @@ def parse_rules(event: Event) -> Rules:
     )
 
 
+def parse_attributes(event: Event) -> dict[str, Any]:
+    """Return the values that are set, as a hit shows them."""
+    values = event.get("attributes", {})
+    if not isinstance(values, dict):
+        raise ValueError(f"attributes must be a JSON object, got {values!r:.80}")
+    set_values = {name: value for name, value in values.items() if value not in (None, [])}
+    return encode_values(set_values, "attributes")
+
+
 def apply_event(client: Client, event: Event) -> WriteResult:
     """Each event holds the whole new state, and its sequence number is the version."""
     check_event(event)
@@ -123,8 +135,13 @@ def apply_event(client: Client, event: Event) -> WriteResult:
                 [image["image_id"] for image in images],
                 [image["vector"] for image in images],
                 category_ids=[image.get("category_id", 0) for image in images],
+                attributes=parse_attributes(event) or None,
                 version=version,
             )
+        case "attributes":
+            values = parse_attributes(event)
+            change = AttributeChange(item_id, values, event["attributes"].keys() - values, version)
+            return client.change_product_attributes([change])
         case "deletion":
             return client.delete_products([item_id], versions=version)
         case "listing":
@@ -241,7 +258,7 @@ def apply_events(client: Client, events: Iterable[Event]) -> Counter[str]:
     return counts
 
 
-def has_image(client: Client, event: Event, expected: Event) -> bool:
+def has_image(client: Client, event: Event, expected: Event, attributes: dict[str, Any]) -> bool:
     image = client.get_image(expected["image_id"])
     if image is None or image.vector is None:
         return False
@@ -250,6 +267,7 @@ def has_image(client: Client, event: Event, expected: Event) -> bool:
     return (
         image.merchant_id == int(event["merchant_id"])
         and image.category_id == int(expected.get("category_id", 0))
+        and image.attributes == attributes
         and bool(cosine >= MIN_COSINE)
     )
 
@@ -273,11 +291,15 @@ def find_differences(client: Client, events: Iterable[Event]) -> Iterator[Event]
         elif kind == "listing":
             images = client.list_product_images(item_id)
             is_equal = all(image.listed == event["listed"] for image in images)
+        elif kind == "attributes":
+            continue  # The product's images are compared with it.
         else:
             expected = event.get("images", ())
+            change = newest_events.get(("attributes", item_id), event)
+            values = parse_attributes(max(event, change, key=lambda each: int(each["sequence"])))
             actual_ids = {image.image_id for image in client.list_product_images(item_id)}
             is_equal = actual_ids == {int(image["image_id"]) for image in expected} and all(
-                has_image(client, event, image) for image in expected
+                has_image(client, event, image, values) for image in expected
             )
         if not is_equal:
             yield event

@@ -1,5 +1,6 @@
 #include "roles/gateway/query/read_coordinator.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -63,6 +64,32 @@ TEST_F(ReadTest, PausedColdTierIsCutOffAtThreeQuartersOfTheTimeout) {
   pause_tier(kCold);
   EXPECT_EQ(describe_ranges(run_read()), "1-900 missing timeout, 901-1000 covered");
   EXPECT_EQ(last_latency, 300ms);
+}
+
+TEST_F(ReadTest, ProfileTellsFailedLateAndUnneededAttemptsApart) {
+  const auto list_failures = [&](Tier tier) {
+    const ReadResult result = run_read().value();
+    EXPECT_EQ(result.profile.size(), result.statistics.attempt_count);
+    std::set<std::string_view> names;
+    for (const AttemptProfile& attempt : result.profile) {
+      EXPECT_TRUE(attempt.node_name.starts_with(get_tier_name(attempt.tier)));
+      if (attempt.tier == tier)
+        names.insert(attempt.failure ? get_failure_name(*attempt.failure) : "cancelled");
+    }
+    return fmt::format("{}", fmt::join(names, " "));
+  };
+  EXPECT_EQ(list_failures(kHot), "none");
+  // Its replica answers the hedge, until the paused node gets no more attempts.
+  nodes["hot-0"].paused_until = now.steady + 1h;
+  std::set<std::string> results;
+  for (int index = 0; index < 10; ++index) results.insert(list_failures(kHot));
+  EXPECT_EQ(results, (std::set<std::string>{"cancelled none", "none"}));
+  edit_tier(kCold, [](auto& node) {
+    node.failures[get_fake_segment_id(kCold, 0)] = pb::TARGET_OUTCOME_CORRUPT;
+  });
+  EXPECT_TRUE(list_failures(kCold).starts_with("corrupt"));
+  pause_tier(kCold);
+  EXPECT_EQ(list_failures(kCold), "timeout");
 }
 
 TEST_F(ReadTest, PausedHotTierGivesColdHitsBeforeTheTimeout) {
