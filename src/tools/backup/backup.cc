@@ -70,6 +70,7 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   }
   pb::BackupDescriptor descriptor;
   descriptor.set_cluster_id(cluster.cluster.cluster_id);
+  descriptor.set_embedding_model(cluster.cluster.settings.embedding_model);
   descriptor.set_position(pinned.commit_position());
   descriptor.set_time_ms(pinned.log_time_ms());
   std::vector<pb::ObjectReference> objects = list_build_objects(pinned.manifest());

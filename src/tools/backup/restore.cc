@@ -4,6 +4,7 @@
 
 #include "base/secrets.h"
 #include "cluster/archive/markers.h"
+#include "cluster/config/embedding_model.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/ownership/log_permit.h"
 #include "tools/backup/build_objects.h"
@@ -195,6 +196,12 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
       return make_error(StatusCode::kInvalidArgument,
                         "--to-position needs a cluster's store; this backup has only position={}",
                         descriptor->position());
+    }
+    const Status model_status = config::check_embedding_model(
+        "backup", descriptor->embedding_model(), cluster.cluster.settings.embedding_model);
+    if (!model_status.ok() && !options.allows_other_model) {
+      RETURN_IF_ERROR(target.delete_object(run_key));
+      return model_status;
     }
     RETURN_IF_ERROR(copy_backup(target, input, *descriptor));
     options.on_ready(*descriptor);

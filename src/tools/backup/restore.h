@@ -12,6 +12,7 @@ struct RestoreOptions {
   std::optional<LogPosition> max_position = std::nullopt;
   // Runs once the cluster may start. The older records of a lost cluster are copied afterwards.
   std::function<void(const pb::BackupDescriptor&)> on_ready = [](const auto&) {};
+  bool allows_other_model = false;  // See config::check_embedding_model.
 };
 
 // Verifies whatever it copies, and only reads `input`. Repeat the call after an interruption, also

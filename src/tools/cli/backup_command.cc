@@ -10,6 +10,7 @@ struct BackupOptions {
   std::string config_path;
   store::StoreOptions location{.retry_timeout = store::kLongRetryTimeout};
   std::optional<LogPosition> max_position;
+  bool allows_other_model = false;
 };
 
 void print_descriptor(std::string_view past_tense_verb, const pb::BackupDescriptor& descriptor) {
@@ -41,7 +42,9 @@ void report_restored_state(const pb::BackupDescriptor& descriptor) {
 Status run_restore(const BackupOptions& options) {
   ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
   ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
-  return backup::restore_backup(cluster, *location, {options.max_position, report_restored_state})
+  return backup::restore_backup(
+             cluster, *location,
+             {options.max_position, report_restored_state, options.allows_other_model})
       .status();
 }
 
@@ -72,6 +75,8 @@ void add_restore_command(CLI::App& app) {
   const auto options = add_backup_options(*command, "--input");
   command->add_option("--to-position", options->max_position,
                       "Give up the later records of a lost cluster's store");
+  command->add_flag("--allow-other-model", options->allows_other_model,
+                    "Accept a backup of a cluster with another embedding.model");
   set_action(*command, [options] { return run_restore(*options); });
 }
 

@@ -24,6 +24,7 @@ struct ImportArguments {
   bool should_abort = false;
   bool is_dry_run = false;
   bool sends_uploads = false;
+  bool allows_other_model = false;
 };
 
 Result<attributes::SharedSchema> assume_attributes(const ImportArguments& arguments) {
@@ -53,7 +54,10 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(
     ASSIGN_OR_RETURN(files.schema, bulk_import::fetch_schema(client));
   }
   if (!arguments.export_directories.empty()) {
-    RETURN_IF_ERROR(import_file::add_export_files(arguments.export_directories, files));
+    const bool checks_model = cluster != nullptr && !arguments.allows_other_model;
+    RETURN_IF_ERROR(import_file::add_export_files(
+        arguments.export_directories, files,
+        checks_model ? cluster->cluster.settings.embedding_model : ""));
   } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
     return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days,
                                               arguments.corpus, arguments.has_synthetic_attributes);
@@ -106,6 +110,10 @@ void add_import_command(CLI::App& app) {
       ->add_flag("--overwrite", arguments->options.overwrites_earlier_writes,
                  "Also replace or restore the images that clients wrote before this command")
       ->needs("--as-uploads");
+  command
+      ->add_flag("--allow-other-model", arguments->allows_other_model,
+                 "Accept an export of a cluster with another embedding.model")
+      ->needs(source->get_option("--export"));
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
   add_corpus_option(*command, arguments->corpus)->needs(source->get_option("--synthetic"));

@@ -84,7 +84,8 @@ Result<ExportDescriptor> export_shard(const config::ClusterContext& cluster,
                               .time_ms = plan.time_ms(),
                               .shard_index = options.shard_index,
                               .shard_count = options.shard_count,
-                              .schema = plan.schema()};
+                              .schema = plan.schema(),
+                              .embedding_model = cluster.cluster.settings.embedding_model};
   ASSIGN_OR_RETURN(descriptor.parts, export_images(plan, *cluster.store, read_records, options));
   RETURN_IF_ERROR(shared.check_current());
   RETURN_IF_ERROR(check_finished_shards(options, plan.position()));

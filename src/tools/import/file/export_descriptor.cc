@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/config/embedding_model.h"
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
 #include "roles/gateway/attribute_json.h"
@@ -50,6 +51,8 @@ void read_descriptor(const JsonValue& body, ExportDescriptor& descriptor) {
        read_into(descriptor.merchant_attributes_bytes)},
       {"attributes", http::kOptional,
        [&](auto& value) { value.read_array(0, SIZE_MAX, read_attribute); }},
+      {"embedding_model", http::kOptional,
+       [&](auto& value) { descriptor.embedding_model = value.read_string(); }},
       {"parts", kRequired, [&](auto& value) { value.read_array(0, SIZE_MAX, read_part); }},
   });
 }
@@ -114,7 +117,9 @@ Status write_export_descriptor(const Path& directory, const ExportDescriptor& de
   writer.add_key("visibility_bytes").add_number(descriptor.rules_bytes);
   writer.add_key("delisted_bytes").add_number(descriptor.delisted_bytes);
   writer.add_key("versions_bytes").add_number(descriptor.versions_bytes);
-  // Release 0.4.0 refuses these fields, so an export without attributes omits them.
+  // Release 0.4.0 refuses these fields, so an export omits the unused ones.
+  if (!descriptor.embedding_model.empty())
+    writer.add_key("embedding_model").add_string(descriptor.embedding_model);
   if (!descriptor.schema.attributes().empty()) {
     writer.add_key("merchant_attributes_bytes").add_number(descriptor.merchant_attributes_bytes);
     writer.add_key("attributes").begin_array();
@@ -153,7 +158,8 @@ Result<std::vector<ExportDescriptor>> read_export_descriptors(const Path& direct
   return descriptors;
 }
 
-Status add_export_files(const std::vector<std::string>& directories, FileSourceOptions& options) {
+Status add_export_files(const std::vector<std::string>& directories, FileSourceOptions& options,
+                        std::string_view embedding_model) {
   std::multimap<std::uint64_t, std::pair<Path, ExportDescriptor>> shards;
   for (const std::string& directory : directories) {
     ASSIGN_OR_RETURN(const auto descriptors, read_export_descriptors(directory));
@@ -171,6 +177,8 @@ Status add_export_files(const std::vector<std::string>& directories, FileSourceO
       return make_error(StatusCode::kInvalidArgument, "{} and {} belong to different exports",
                         describe_shard(first_directory, first), describe_shard(directory, shard));
     }
+    RETURN_IF_ERROR(
+        config::check_embedding_model("export", shard.embedding_model, embedding_model));
     RETURN_IF_ERROR(add_shard_files(directory, shard, options));
   }
   for (std::uint64_t index = 0; index < first.shard_count; ++index) {

@@ -34,6 +34,7 @@ struct ExportDescriptor {
   std::uint64_t versions_bytes = 0;
   std::uint64_t merchant_attributes_bytes = 0;
   pb::AttributeSchema schema = {};
+  std::string embedding_model = {};
   std::vector<ExportPart> parts = {};
 };
 
@@ -41,7 +42,9 @@ Status write_export_descriptor(const Path& directory, const ExportDescriptor& de
 Result<std::vector<ExportDescriptor>> read_export_descriptors(const Path& directory);
 
 // Adds the export's files and schema to `options`. Returns an error unless the directories together
-// hold every shard of one export, with each file at its full size.
-Status add_export_files(const std::vector<std::string>& directories, FileSourceOptions& options);
+// hold every shard of one export, with each file at its full size, and it passes
+// config::check_embedding_model.
+Status add_export_files(const std::vector<std::string>& directories, FileSourceOptions& options,
+                        std::string_view embedding_model = {});
 
 }  // namespace kestrel::import_file
