@@ -27,7 +27,7 @@ std::optional<std::int32_t> parse_attribute_boolean(std::string_view text) {
   if (word == "true" || word == "t") return 1;
   if (word == "false" || word == "f") return 0;
   const std::optional<std::int32_t> number = parse_attribute_integer(text);
-  return number == 0 || number == 1 ? number : std::nullopt;
+  return number && *number >= 0 && *number <= 1 ? number : std::nullopt;
 }
 
 }  // namespace
