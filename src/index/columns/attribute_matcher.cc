@@ -66,18 +66,13 @@ bool AttributeMatcher::add_tag_test(const Condition& condition, const Column* co
 }
 
 bool AttributeMatcher::add_boolean_test(const Condition& condition, const Column& column) {
-  const auto accepts_value = [&](std::uint32_t value) {
-    const AttributeWord word{static_cast<std::uint8_t>(condition.attribute),
-                             AttributeKind::kBoolean, 0, value};
-    return satisfies_conditions({&word, 1}, {&condition, 1});
-  };
   const Plane is_true = column.get_plane(kFirstMagnitudePlane);
-  if (!accepts_value(0)) {
+  if (!condition.accepts_number(0)) {
     if (is_true.words != nullptr) required_planes_.push_back(is_true);
-    return is_true.words != nullptr && accepts_value(1);
+    return is_true.words != nullptr && condition.accepts_number(1);
   }
   required_planes_.push_back(column.get_plane(kIsSetPlane));
-  if (is_true.words != nullptr && !accepts_value(1)) excluded_planes_.push_back(is_true);
+  if (is_true.words != nullptr && !condition.accepts_number(1)) excluded_planes_.push_back(is_true);
   return true;
 }
 
@@ -91,43 +86,51 @@ bool AttributeMatcher::add_number_test(const Condition& condition, const Column*
   return true;
 }
 
-void AttributeMatcher::test_columns(std::size_t first_word, std::span<std::uint64_t> masks) const {
-  for (std::size_t word = first_word; std::uint64_t & runs : masks) {
-    if (!may_columns_match_) runs = 0;
-    for (const Plane& plane : required_planes_) runs &= plane.load_word(word);
-    for (const Plane& plane : excluded_planes_) runs &= ~plane.load_word(word);
-    for (const std::vector<Plane>& planes : alternative_planes_) {
-      std::uint64_t any_runs = 0;
-      for (const Plane& plane : planes) any_runs |= plane.load_word(word);
-      runs &= any_runs;
-    }
-    ++word;
+inline std::uint64_t AttributeMatcher::test_flag_planes(std::size_t word_index) const {
+  std::uint64_t runs = may_columns_match_ ? UINT64_MAX : 0;
+  for (const Plane& plane : required_planes_) runs &= plane.load_word(word_index);
+  for (const Plane& plane : excluded_planes_) runs &= ~plane.load_word(word_index);
+  for (const std::vector<Plane>& planes : alternative_planes_) {
+    std::uint64_t any_runs = 0;
+    for (const Plane& plane : planes) any_runs |= plane.load_word(word_index);
+    runs &= any_runs;
   }
-  for (const IntegerMatcher& matcher : integer_matchers_) matcher.filter_runs(first_word, masks);
+  return runs;
+}
+
+std::optional<bool> AttributeMatcher::match_replaced_values(std::uint32_t run_index) const {
+  const auto values = store_->find_replaced_values(run_index, read_position_);
+  return values ? std::optional(satisfies_conditions(*values, conditions_)) : std::nullopt;
 }
 
 void AttributeMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
   std::array<std::uint64_t, IntegerMatcher::kMaxBatchWordCount> candidates;
-  for (std::size_t index = 0; index < masks.size(); ++index) candidates[index] = masks[index];
-  test_columns(first_word, masks);
+  for (std::size_t index = 0; index < masks.size(); ++index) {
+    candidates[index] = masks[index];
+    masks[index] &= test_flag_planes(first_word + index);
+  }
+  for (const IntegerMatcher& matcher : integer_matchers_) matcher.filter_runs(first_word, masks);
   for (std::size_t index = 0; index < masks.size(); ++index) {
     const std::size_t word = first_word + index;
     for (std::uint64_t changed =
              candidates[index] & store_->find_changed_runs(word, read_position_);
          changed != 0; changed &= changed - 1) {
       const int slot = std::countr_zero(changed);
-      const auto values = store_->find_replaced_values(word * kRunsPerWord + slot, read_position_);
-      if (!values) continue;
-      masks[index] &= ~(std::uint64_t{1} << slot);
-      masks[index] |= std::uint64_t{satisfies_conditions(*values, conditions_)} << slot;
+      if (const std::optional<bool> is_match = match_replaced_values(word * kRunsPerWord + slot))
+        masks[index] = (masks[index] & ~(std::uint64_t{1} << slot)) | std::uint64_t{*is_match}
+                                                                          << slot;
     }
   }
 }
 
-[[gnu::flatten]] bool AttributeMatcher::matches_run(std::uint32_t run_index) const {
-  std::uint64_t runs = std::uint64_t{1} << run_index % kRunsPerWord;
-  filter_runs(run_index / kRunsPerWord, {&runs, 1});
-  return runs != 0;
+bool AttributeMatcher::matches_run(std::uint32_t run_index) const {
+  const std::size_t word = run_index / kRunsPerWord;
+  const std::uint64_t bit = std::uint64_t{1} << run_index % kRunsPerWord;
+  bool is_match = (test_flag_planes(word) & bit) != 0;
+  for (const IntegerMatcher& matcher : integer_matchers_)
+    is_match = is_match && matcher.matches_run(run_index);
+  if ((store_->find_changed_runs(word, read_position_) & bit) == 0) return is_match;
+  return match_replaced_values(run_index).value_or(is_match);
 }
 
 void AttributeMatcher::prefetch_values(std::uint32_t row_index) const {

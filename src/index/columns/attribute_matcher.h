@@ -1,12 +1,14 @@
 // A search's attribute conditions, compiled for the columns of one store and one read position.
 #pragma once
 
+#include <utility>
+
 #include "index/columns/attribute_store.h"
 #include "index/columns/integer_matcher.h"
 
 namespace kestrel::columns {
 
-// Borrows its arguments. The const methods are thread-safe.
+// Borrows its arguments. Not thread-safe.
 class AttributeMatcher {
  public:
   // A null `store` has no values.
@@ -15,7 +17,10 @@ class AttributeMatcher {
 
   bool matches_row(std::uint32_t row_index) const {
     if (row_index >= row_count_) return matches_unset_;
-    return matches_run(store_->get_runs().find_run(row_index));
+    const std::uint32_t run_index = store_->get_runs().find_run(row_index);
+    if (std::exchange(last_run_index_, run_index) != run_index)
+      does_last_run_match_ = matches_run(run_index);
+    return does_last_run_match_;
   }
   // matches_row has two dependent stages of cache misses. Call these in turn, some time apart.
   void prefetch_run_index(std::uint32_t row_index) const {
@@ -38,7 +43,10 @@ class AttributeMatcher {
   bool matches_run(std::uint32_t run_index) const;
   // Like IntegerMatcher::filter_runs, for all conditions at the read position.
   void filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const;
-  void test_columns(std::size_t first_word, std::span<std::uint64_t> masks) const;
+  // Returns the runs of a word that pass the conditions on tags and booleans.
+  std::uint64_t test_flag_planes(std::size_t word_index) const;
+  // Returns the result for the values that a later change of the run has replaced, if any.
+  std::optional<bool> match_replaced_values(std::uint32_t run_index) const;
 
   const AttributeStore* store_;
   std::span<const Condition> conditions_;
@@ -46,6 +54,9 @@ class AttributeMatcher {
   std::uint32_t row_count_;  // Later rows have no values at read_position_.
   bool matches_unset_;
   bool may_columns_match_ = true;
+  // The photos of a product are tested in turn.
+  mutable std::uint32_t last_run_index_ = UINT32_MAX;
+  mutable bool does_last_run_match_ = false;
   std::vector<Plane> required_planes_;
   std::vector<Plane> excluded_planes_;
   std::vector<std::vector<Plane>> alternative_planes_;  // A run needs one of each list.

@@ -23,10 +23,7 @@ bool satisfies_conditions(AttributeSpan values, std::span<const Condition> condi
   return std::ranges::all_of(conditions, [&](const Condition& condition) {
     const AttributeSpan words = find_attribute_words(values, condition.attribute);
     if (condition.tests_tags) return satisfies_tag_condition(words, condition);
-    if (words.empty()) return false;
-    const auto value = static_cast<std::int32_t>(words[0].bits);
-    return value >= condition.min && value <= condition.max &&
-           (condition.values.empty() || std::ranges::binary_search(condition.values, value));
+    return !words.empty() && condition.accepts_number(static_cast<std::int32_t>(words[0].bits));
   });
 }
 

@@ -1,6 +1,7 @@
 // A search's condition on one product attribute.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <limits>
 #include <vector>
@@ -12,6 +13,11 @@ namespace kestrel::columns {
 using TagSet = std::array<std::uint32_t, kTagWordCount>;
 
 struct Condition {
+  bool accepts_number(std::int32_t value) const {
+    return value >= min && value <= max &&
+           (values.empty() || std::ranges::binary_search(values, value));
+  }
+
   std::uint32_t attribute = 0;
   bool tests_tags = false;
 

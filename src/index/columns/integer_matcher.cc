@@ -20,7 +20,8 @@ struct Ties {
 }  // namespace
 
 IntegerMatcher::IntegerMatcher(const Column& column, const Condition& condition)
-    : is_set_(column.get_plane(kIsSetPlane)),
+    : condition_(&condition),
+      is_set_(column.get_plane(kIsSetPlane)),
       is_negative_(column.get_plane(kIsNegativePlane)),
       bit_count_(std::max(column.get_plane_count(), kFirstMagnitudePlane) - kFirstMagnitudePlane) {
   for (std::size_t bit = 0; bit < bit_count_; bit += kPlanesPerLine)
@@ -34,7 +35,7 @@ IntegerMatcher::IntegerMatcher(const Column& column, const Condition& condition)
     for (const std::int32_t value : condition.values) add_clamped_range(value, value);
   } else {
     add_clamped_range(condition.values.front(), condition.values.back());
-    values_ = condition.values;
+    are_ranges_exact_ = false;
   }
 }
 
@@ -95,20 +96,21 @@ void IntegerMatcher::filter_range(const MagnitudeRange& range, std::size_t first
   }
 }
 
-std::uint64_t IntegerMatcher::select_listed_values(std::size_t word_index,
-                                                   std::uint64_t runs) const {
-  for (std::uint64_t rest = runs; rest != 0; rest &= rest - 1) {
-    const int slot = std::countr_zero(rest);
-    std::uint32_t magnitude = 0;
-    for (std::size_t bit = 0; bit < bit_count_; ++bit) {
-      const Word* const line = lines_[bit / kPlanesPerLine] + word_index * kPlanesPerLine;
-      magnitude |= (line[bit % kPlanesPerLine].load(std::memory_order_acquire) >> slot & 1) << bit;
-    }
-    const bool is_negative = (load_negative_runs(word_index) >> slot & 1) != 0;
-    const auto value = static_cast<std::int32_t>(is_negative ? ~magnitude : magnitude);
-    if (!std::ranges::binary_search(values_, value)) runs ^= std::uint64_t{1} << slot;
+std::int32_t IntegerMatcher::load_value(std::size_t word_index, unsigned slot) const {
+  std::uint32_t magnitude = 0;
+  for (std::size_t line = lines_.size(); line-- > 0;) {
+    const Word* const words = lines_[line] + word_index * kPlanesPerLine;
+    for (std::size_t plane = kPlanesPerLine; plane-- > 0;)
+      magnitude = 2 * magnitude + (words[plane].load(std::memory_order_acquire) >> slot & 1);
   }
-  return runs;
+  const bool is_negative = (load_negative_runs(word_index) >> slot & 1) != 0;
+  return static_cast<std::int32_t>(is_negative ? ~magnitude : magnitude);
+}
+
+bool IntegerMatcher::matches_run(std::uint32_t run_index) const {
+  return condition_->accepts_number(
+             load_value(run_index / kRunsPerWord, run_index % kRunsPerWord)) &&
+         is_set_.load_bit(run_index);
 }
 
 void IntegerMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
@@ -121,9 +123,14 @@ void IntegerMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t
     filter_range(range, first_word, {selected.data(), masks.size()});
     for (std::size_t index = 0; index < masks.size(); ++index) masks[index] |= selected[index];
   }
-  if (values_.empty()) return;
-  for (std::size_t index = 0; index < masks.size(); ++index)
-    masks[index] = select_listed_values(first_word + index, masks[index]);
+  if (are_ranges_exact_) return;
+  for (std::size_t word = first_word; std::uint64_t & runs : masks) {
+    for (std::uint64_t rest = runs; rest != 0; rest &= rest - 1) {
+      const int slot = std::countr_zero(rest);
+      if (!condition_->accepts_number(load_value(word, slot))) runs ^= std::uint64_t{1} << slot;
+    }
+    ++word;
+  }
 }
 
 void IntegerMatcher::append_line_planes(std::vector<Plane>& planes) const {
@@ -132,10 +139,10 @@ void IntegerMatcher::append_line_planes(std::vector<Plane>& planes) const {
 }
 
 std::uint64_t IntegerMatcher::estimate_word_ns() const {
-  constexpr std::uint64_t kLineNs = 6;
+  constexpr std::uint64_t kLineNs = 7;
   constexpr std::uint64_t kListedValueNs = 30;
   return ranges_.size() * lines_.size() * kLineNs +
-         (values_.empty() ? 0 : kRunsPerWord * kListedValueNs);
+         (are_ranges_exact_ ? 0 : kRunsPerWord * kListedValueNs);
 }
 
 }  // namespace kestrel::columns

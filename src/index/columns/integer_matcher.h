@@ -20,6 +20,8 @@ class IntegerMatcher {
   // first_word + i. Takes at most kMaxBatchWordCount masks.
   void filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const;
 
+  bool matches_run(std::uint32_t run_index) const;
+
   // One plane for each cache line that the test of a run may read.
   void append_line_planes(std::vector<Plane>& planes) const;
   std::uint64_t estimate_word_ns() const;
@@ -35,17 +37,19 @@ class IntegerMatcher {
   void add_range(std::int32_t min, std::int32_t max);
   void filter_range(const MagnitudeRange& range, std::size_t first_word,
                     std::span<std::uint64_t> masks) const;
-  std::uint64_t select_listed_values(std::size_t word_index, std::uint64_t runs) const;
+  // Requires that the run's value is set.
+  std::int32_t load_value(std::size_t word_index, unsigned slot) const;
   std::uint64_t load_negative_runs(std::size_t word_index) const {
     return is_negative_.words != nullptr ? is_negative_.load_word(word_index) : 0;
   }
 
+  const Condition* condition_;
   Plane is_set_;
   Plane is_negative_;
   std::size_t bit_count_;                          // Of the magnitudes.
   absl::InlinedVector<Word*, 4> lines_;            // Of each 8 planes, the lowest bits first.
-  absl::InlinedVector<MagnitudeRange, 2> ranges_;  // The value must lie in one of them,
-  std::span<const std::int32_t> values_;           // and be among these, unless there are none.
+  absl::InlinedVector<MagnitudeRange, 2> ranges_;  // A matching value lies in one of them.
+  bool are_ranges_exact_ = true;                   // Otherwise other values lie in them too.
 };
 
 }  // namespace kestrel::columns

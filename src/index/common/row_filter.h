@@ -58,8 +58,11 @@ class RowFilter {
   }
 
   bool has_attribute_conditions() const { return !query_.conditions.empty(); }
-  // Exact at the read position. With conditions, it costs kAttributeTestCost.
+  // Exact at the read position.
   bool passes_attributes(std::uint32_t row_index) const { return matcher_.matches_row(row_index); }
+  WorkUnits get_attribute_test_work() const {
+    return has_attribute_conditions() ? kAttributeTestCost : 0;
+  }
   // That test has two dependent stages of cache misses. Call these in turn, some time apart.
   void prefetch_attribute_run(std::uint32_t row_index) const {
     matcher_.prefetch_run_index(row_index);
@@ -92,7 +95,7 @@ class RowFilter {
     return row_indexes;
   }
 
-  static constexpr WorkUnits kAttributeTestCost = 100;
+  static constexpr WorkUnits kAttributeTestCost = 40;
 
  private:
   static constexpr WorkUnits kListedRowCost = 10;

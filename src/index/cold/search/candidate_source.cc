@@ -35,9 +35,12 @@ bool CandidateSource::add_row(const RowEstimate& estimate) {
   if (tag.has_older_copy) {
     if (expanded_graph_rows_.insert(estimate.row_index).second) add_copies(estimate, query_.limit);
   } else if (!is_outranked_in_product(estimate, tag)) {
-    if (!filter_.may_pass(estimate.row_index, tag)) {
+    const bool may_fields_pass = filter_.may_fields_pass(estimate.row_index, tag);
+    const index::RowFilter& row_filter = filter_.get_row_filter();
+    if (may_fields_pass) work_ += row_filter.get_attribute_test_work();
+    if (!may_fields_pass || !row_filter.passes_attributes(estimate.row_index)) {
       if (!tag.continues_product) pool_.get_collector().add_hidden_score(estimate.score);
-      return false;
+      return may_fields_pass;
     }
     add_candidate(estimate, tag, 0);
   }

@@ -27,7 +27,7 @@ class CandidateSource {
                   std::uint32_t target_index, const SegmentFilter& filter, CandidatePool& pool);
 
   // Adds a graph row and its first copies, unless they lie far below the bound. Returns false if
-  // the filter rejects the row.
+  // SegmentFilter::may_fields_pass rejects the row.
   bool add_row(const RowEstimate& estimate);
   // Adds up to `count` passing rows, starting at the estimated one and continuing with its copies.
   void add_copies(RowEstimate estimate, std::uint32_t count);

@@ -179,7 +179,7 @@ void CodeScanner::remove_failing_nodes() {
     const auto [first_row, row_count] = resident_.nodes.find_rows(location.nearby_row);
     for (std::uint32_t row = first_row; row < first_row + row_count; ++row) {
       const RowTag tag = resident_.get_tag(row);
-      if (tag.has_older_copy || filter_.may_pass(row, tag)) return true;
+      if (tag.has_older_copy || filter_.may_fields_pass(row, tag)) return true;
     }
     return false;
   };

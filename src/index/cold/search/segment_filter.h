@@ -36,11 +36,14 @@ class SegmentFilter {
   // Exact for merchants, categories, masks and attributes. For the other filters, the stored row
   // decides.
   bool may_pass(std::uint32_t row_index, const RowTag& tag) const {
+    return may_fields_pass(row_index, tag) && row_filter_.passes_attributes(row_index);
+  }
+  // Omits the attributes, whose test costs more than the estimate of a node.
+  bool may_fields_pass(std::uint32_t row_index, const RowTag& tag) const {
     return is_visible(tag.owner_index) && tag.time_bucket >= min_time_bucket_ &&
            tag.time_bucket <= max_time_bucket_ &&
            (category_mask_.empty() || category_mask_[tag.category_index]) &&
-           masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position) &&
-           row_filter_.passes_attributes(row_index);
+           masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position);
   }
   // True if a row that may pass lies where the query's range of times or of positions ends.
   // `is_time_exact` is true if the row is known to lie in the time range.
