@@ -208,7 +208,7 @@ class Builder {
   }
 
   static Result<pb::TaskResult> run_attempt(const TaskContext& context) {
-    // Only a controller of the previous release assigns such a task.
+    // Release 0.4.0 could not read the file. The controller retries the task.
     if (const std::uint32_t level = context.state.manifest->feature_level();
         context.task.has_build() && !context.task.build().is_hot() &&
         level < manifest::kCellFormatLevel) {
