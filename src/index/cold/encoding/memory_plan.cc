@@ -41,7 +41,7 @@ constexpr auto kUpgrades = std::to_array<Upgrade>({
 });
 
 // A mean, a centroid, an extent, a Cell and half a tile, with an allowance for groups.
-constexpr double kBytesPerCell = 405;
+constexpr double kBytesPerCell = 413;
 // A node's share of the further extents of its cell.
 constexpr double kBytesPerSlot = 0.13;
 constexpr double kBytesPerOwner = 28;

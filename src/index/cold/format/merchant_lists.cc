@@ -5,20 +5,11 @@
 #include <utility>
 
 namespace kestrel::cold {
-namespace {
 
-std::uint64_t load_bits(const std::uint8_t* bytes, std::uint64_t bit_offset) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, bytes + bit_offset / 8, sizeof(word));
-  return word >> bit_offset % 8;
-}
-
-void set_bits(std::uint64_t value, std::uint64_t bit_offset, std::uint8_t* bytes) {
+void MerchantLists::set_bits(std::uint64_t value, std::uint64_t bit_offset, std::uint8_t* bytes) {
   const std::uint64_t word = load_bits(bytes + bit_offset / 8, 0) | value << bit_offset % 8;
   std::memcpy(bytes + bit_offset / 8, &word, sizeof(word));
 }
-
-}  // namespace
 
 MerchantLists::MerchantLists(std::span<const std::uint32_t> merchant_row_counts,
                              std::uint32_t row_count, std::uint32_t chunk_bits,
@@ -68,26 +59,6 @@ MerchantLists::MerchantLists(std::span<const std::uint32_t> merchant_row_counts,
     set_bits((gap & ((1U << low_bit_count) - 1)) << 1 | 1, bit_offsets[merchant], bytes_.data());
     bit_offsets[merchant] += low_bit_count + 1;
   });
-}
-
-void MerchantLists::append_first_rows(std::uint32_t merchant_index,
-                                      std::vector<std::uint32_t>& row_indexes) const {
-  // A load yields at least this many bits.
-  constexpr int kMaxZeroCount = 56;
-  const int low_bit_count = bytes_[offsets_[merchant_index]];
-  const std::uint64_t end_offset = 8 * std::uint64_t{offsets_[merchant_index + 1]};
-  std::uint32_t chunk = 0;
-  for (std::uint64_t offset = 8 * (std::uint64_t{offsets_[merchant_index]} + 1);
-       offset < end_offset;) {
-    const int zero_count =
-        std::countr_zero(load_bits(bytes_.data(), offset) | 1ULL << kMaxZeroCount);
-    offset += zero_count;
-    chunk += zero_count << low_bit_count;
-    if (zero_count == kMaxZeroCount || offset >= end_offset) continue;
-    chunk += load_bits(bytes_.data(), offset + 1) & ((1U << low_bit_count) - 1);
-    offset += low_bit_count + 1;
-    row_indexes.push_back(chunk++ << chunk_bits_);
-  }
 }
 
 }  // namespace kestrel::cold

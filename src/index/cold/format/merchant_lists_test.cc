@@ -32,7 +32,9 @@ TEST(MerchantListsTest, ListsTheChunksOfEachMerchantAtAnyDensity) {
                 row_count > 0 && row_count <= get_max_listed_row_count(kRowCount));
       if (!lists.has_list(merchant)) continue;
       std::vector<std::uint32_t> actual;
-      lists.append_first_rows(merchant, actual);
+      lists.visit_chunks(merchant, [&](std::uint32_t chunk) {
+        actual.push_back(chunk * lists.get_rows_per_chunk());
+      });
       EXPECT_EQ(actual, expected[merchant]) << merchant;
     }
   }

@@ -36,6 +36,12 @@ struct Codebook {
   std::uint32_t radius_bytes;  // 0 or 1.
 };
 
+// The first graph row of a cell, and the first copy of any of its vectors or of later ones.
+struct CellRows {
+  std::uint32_t first_row;
+  std::uint32_t first_copy_row;
+};
+
 struct ResidentSections {
   // Calls visit(array) for each stored array in file order. Those of cell_index follow.
   template <typename Self, typename Visitor>
@@ -136,6 +142,7 @@ struct ResidentSections {
   // Not stored.
   std::vector<MerchantOrdinal> ordinals_by_owner;
   MerchantLists merchant_lists;
+  std::vector<CellRows> cell_rows;  // Ends with a sentinel. Empty without merchant lists.
 };
 
 }  // namespace kestrel::cold

@@ -5,6 +5,7 @@
 namespace kestrel::cold {
 namespace {
 
+constexpr std::size_t kMinScannedChunkCount = 8;
 constexpr index::WorkUnits kSelectedChunkCost = 4;
 constexpr index::WorkUnits kCellCost = 30;
 constexpr index::WorkUnits kTestedChunkCost = 40;
@@ -18,43 +19,37 @@ ChunkSelection::ChunkSelection(const SegmentFile& file, const SegmentFilter& fil
       chunk_bits_(std::countr_zero(file.resident.merchant_lists.get_rows_per_chunk())),
       words_((file.get_row_count() >> chunk_bits_) / 64 + 1),
       merchant_words_(file.resident.get_owner_count() / 64 + 1) {
-  std::vector<std::uint32_t> first_rows;
+  std::size_t chunk_count = 0;
+  std::uint64_t* const words = words_.data();
   for (const std::uint32_t merchant_index : merchant_indexes) {
     merchant_words_[merchant_index / 64] |= std::uint64_t{1} << merchant_index % 64;
-    file.resident.merchant_lists.append_first_rows(merchant_index, first_rows);
+    file.resident.merchant_lists.visit_chunks(merchant_index, [&](std::uint32_t chunk) {
+      words[chunk / 64] |= std::uint64_t{1} << chunk % 64;
+      ++chunk_count;
+    });
   }
-  for (const std::uint32_t first_row : first_rows) {
-    const std::uint32_t chunk = first_row >> chunk_bits_;
-    words_[chunk / 64] |= std::uint64_t{1} << chunk % 64;
-  }
-  work_ = first_rows.size() * kSelectedChunkCost;
+  work_ = chunk_count * kSelectedChunkCost;
 }
 
-bool ChunkSelection::fills_cell(std::uint32_t cell_index) const {
-  const std::uint32_t merchant = file_.resident.cells[cell_index].sole_merchant_index;
-  return merchant != kMixedMerchants && (merchant_words_[merchant / 64] >> merchant % 64 & 1) != 0;
-}
-
-std::span<const std::uint32_t> ChunkSelection::list_cell_rows(
-    std::span<const std::uint32_t> cell_indexes) {
-  const auto& cells = file_.resident.cells;
-  for (const std::uint32_t cell_index : cell_indexes) __builtin_prefetch(&cells[cell_index]);
-  for (const std::uint32_t cell_index : cell_indexes) {
-    const Cell& cell = cells[cell_index];
-    add_ranges({cell.first_row, cell.first_row + cell.row_count});
+bool ChunkSelection::queue_cell(std::uint32_t cell_index) {
+  const CellRows first = file_.resident.cell_rows[cell_index];
+  const CellRows end = file_.resident.cell_rows[cell_index + 1];
+  const std::size_t previous_count = ranges_.size();
+  work_ += kCellCost;
+  add_ranges({first.first_row, end.first_row});
+  const std::size_t chunk_count = ranges_.size() - previous_count;
+  if (chunk_count > kMinScannedChunkCount &&
+      2 * chunk_count << chunk_bits_ > end.first_row - first.first_row) {
+    ranges_.resize(previous_count);
+    return false;
   }
-  work_ += cell_indexes.size() * kCellCost;
-  return take_visible_rows();
-}
-
-std::span<const std::uint32_t> ChunkSelection::list_copy_rows() {
-  add_ranges({file_.resident.graph_row_count, file_.get_row_count()});
-  return take_visible_rows();
+  add_ranges({first.first_copy_row, end.first_copy_row});
+  return true;
 }
 
 void ChunkSelection::add_ranges(RowRange range) {
   std::uint32_t chunk = range.begin >> chunk_bits_;
-  while (chunk << chunk_bits_ < range.end) {
+  while (range.begin < range.end && chunk << chunk_bits_ < range.end) {
     const std::uint64_t word = words_[chunk / 64] >> chunk % 64;
     if (word % 2 == 0) {
       chunk += word == 0 ? 64 - chunk % 64 : std::countr_zero(word);

@@ -16,11 +16,12 @@ class ChunkSelection {
   ChunkSelection(const SegmentFile& file, const SegmentFilter& filter,
                  std::span<const std::uint32_t> merchant_indexes);
 
-  // True if a selected merchant owns every row of the cell. A scan of its signs is faster then.
-  bool fills_cell(std::uint32_t cell_index) const;
-  // These two return visible rows, which are valid until the next call. Copies lie in no cell.
-  std::span<const std::uint32_t> list_cell_rows(std::span<const std::uint32_t> cell_indexes);
-  std::span<const std::uint32_t> list_copy_rows();
+  // Queues the selected chunks of a cell and of its copies. Returns false, and queues nothing, if
+  // they are so many that a scan of the cell's signs is faster.
+  bool queue_cell(std::uint32_t cell_index);
+  std::size_t count_queued_chunks() const { return ranges_.size(); }
+  // Returns the visible rows of the queued chunks, which are valid until the next call.
+  std::span<const std::uint32_t> take_visible_rows();
 
   index::WorkUnits get_work() const { return work_; }
 
@@ -32,7 +33,6 @@ class ChunkSelection {
 
   // Adds the parts of `range` that lie in selected chunks to ranges_.
   void add_ranges(RowRange range);
-  std::span<const std::uint32_t> take_visible_rows();
 
   const SegmentFile& file_;
   const SegmentFilter& filter_;

@@ -60,7 +60,7 @@ CodeScanner::CodeScanner(const SegmentFile& file, const Vector& rotated_query, f
       rotated_query_(convert_to_fixed_point(rotated_query)),
       effort_(effort),
       distance_ratio_(std::pow(std::min(effort, 1.0F), kLowEffortExponent)),
-      rule_(settings.rule.last_hit.value()),
+      rule_(&settings.rule.last_hit.value()),
       is_proof_(settings.is_proof),
       filter_(filter),
       source_(source),
@@ -429,10 +429,15 @@ void CodeScanner::queue_block(BlockRows block) {
   work_ += kRandomAccessCost;
 }
 
+void CodeScanner::start_list(const cells::HitRule& rule) {
+  flush_nodes();
+  // The scan may have ended in the middle of a cell.
+  is_cell_scanned_.assign(is_cell_scanned_.size(), false);
+  rule_ = &rule;
+}
+
 void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes) {
   accepted_count_ = rejected_count_ = 0;
-  // A list may interrupt the scan in the middle of a cell.
-  is_cell_scanned_.assign(is_cell_scanned_.size(), false);
   std::size_t count = queued_blocks_.size();
   queued_blocks_.resize(count + row_indexes.size());
   // Merges consecutive rows of one block, as the photos of a product are, without a branch.

@@ -26,6 +26,8 @@ inline bool may_reach_ball(float squared_distance, float radius, const cells::Ba
 
 struct ScanSettings {
   cells::StopRule rule;  // Has only last_hit, whose ball follows the pool's bound.
+  // For listed rows. It covers the best match too, so that they are scored only once.
+  cells::HitRule list_rule;
   // Whether rows are read by a true bound. Otherwise the deviations of their estimates decide.
   bool is_proof;
 };
@@ -43,6 +45,9 @@ class CodeScanner {
   void queue_blocks(std::span<const Edge> edges);
   // Scores the queued blocks outside the scanned cells.
   void scan_queued_blocks();
+  // Ends the cell scan, and borrows the rule for the listed rows.
+  void start_list(const cells::HitRule& rule);
+  // Skips the rows of scanned cells.
   void scan_rows(std::span<const std::uint32_t> row_indexes);
   // Completes the nodes in the pipeline that are likely to raise the bound.
   void drain_pipeline();
@@ -100,7 +105,7 @@ class CodeScanner {
   void prefetch_code(std::uint32_t node_index) const;
   void prefetch_signs(const NodeLocation& location) const;
   void prefetch_chunks(const NodeLocation& location) const;
-  cells::Ball make_ball() const { return cells::make_ball(get_ball_score(), rule_); }
+  cells::Ball make_ball() const { return cells::make_ball(get_ball_score(), *rule_); }
 
   // Adds the nodes of some rows of a block to pending_nodes_, unless their cell is scanned.
   void queue_block(BlockRows block);
@@ -129,7 +134,7 @@ class CodeScanner {
   const simd::FixedPointVector rotated_query_;
   const float effort_;
   const float distance_ratio_;  // Shrinks the squared distance of the ball at a low effort.
-  const cells::HitRule& rule_;
+  const cells::HitRule* rule_;
   const bool is_proof_;
   const SegmentFilter& filter_;
   CandidateSource& source_;

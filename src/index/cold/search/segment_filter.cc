@@ -116,7 +116,8 @@ void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merch
   std::vector<std::uint32_t> chunks;  // The first row of each.
   std::vector<std::uint32_t> chunk_merchants;
   for (const std::uint32_t merchant : merchant_indexes) {
-    resident_.merchant_lists.append_first_rows(merchant, chunks);
+    resident_.merchant_lists.visit_chunks(
+        merchant, [&](std::uint32_t chunk) { chunks.push_back(chunk * rows_per_chunk); });
     chunk_merchants.resize(chunks.size(), merchant);
   }
   for (std::size_t index = 0; index < chunks.size(); ++index) {

@@ -10,10 +10,14 @@ using index::WorkUnits;
 // A dominant merchant interrupts the scan only between steps, and all its rows are scored until
 // then.
 constexpr std::size_t kNodesPerStep = 256;
-constexpr std::size_t kSelectedCellsPerStep = 128;
+constexpr std::size_t kSelectedCellsPerStep = 256;
+constexpr std::size_t kSelectedChunksPerStep = 128;
 constexpr std::size_t kListedRowsPerStep = 1024;
+// A short list costs less than ranking the many cells that its distant hits admit. Under a bound
+// from other partitions, they admit fewer.
 constexpr std::size_t kMinShortListRowCount = 4096;
-constexpr std::size_t kCellsPerShortListRow = 5;
+constexpr double kShortListRowsPerCell = 0.6;
+constexpr std::size_t kDecodedRowsPerWorkUnit = 2;
 constexpr WorkUnits kSegmentCost = 3000;
 // Evaluating one merchant's visibility.
 constexpr WorkUnits kMerchantCost = 2;
@@ -39,8 +43,10 @@ SegmentScan::SegmentScan(const PassContext& context, index::SearchTarget& search
       source(file, context.query, target_index, filter, context.pool),
       scanner(file, rotated_query, context.query.effort, settings, filter, source, context.pool),
       context_(context),
+      settings_(settings),
       cell_query_{.vector = convert_to_cell_basis(rotated_query), .budget = context.query.budget},
-      list_plan_(filter.plan_query_list()) {}
+      list_plan_(filter.plan_query_list()),
+      has_planned_by_visibility_(!context.query.merchant_ids.empty()) {}
 
 WorkUnits SegmentScan::get_work() const {
   return kSegmentCost + scanner.get_work() + (chunks_ ? chunks_->get_work() : 0);
@@ -50,8 +56,12 @@ std::uint64_t SegmentScan::get_code_count() const {
   return cell_statistics_.code_count + scanner.get_code_count();
 }
 
-std::size_t SegmentScan::get_short_list_row_count() const {
-  return std::max(kMinShortListRowCount, file.resident.cells.size() / kCellsPerShortListRow);
+bool SegmentScan::has_resident_list() const {
+  return list_plan_ && list_plan_->kind == kByMerchant && list_plan_->ranges.empty();
+}
+
+WorkUnits SegmentScan::count_scan_work() const {
+  return get_work() + cell_statistics_.byte_count / cells::kBytesPerWorkUnit;
 }
 
 bool SegmentScan::finish_step(WorkUnits extra_work) {
@@ -64,20 +74,13 @@ bool SegmentScan::finish_step(WorkUnits extra_work) {
 void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances) {
   if (file.resident.cells.size() == 0 || !finish_step()) return;
   if (should_list_rows()) return list_rows();
-  if (list_plan_ && list_plan_->kind == kByMerchant && list_plan_->ranges.empty()) {
-    context_.pool.get_collector().assume_hidden_neighbors();
-    chunks_.emplace(file, filter, list_plan_->merchant_indexes);
-    list_plan_.reset();
-    has_planned_by_visibility_ = true;
-    scan_rows(chunks_->list_copy_rows());
-  }
   cell_query_.max_base_distances = max_base_distances;
   cell_search_.emplace(*file.resident.cell_index, cell_query_, static_cast<NodeScorer&>(*this),
                        cell_statistics_);
   target.base_distances = cell_statistics_.base_distances;
   // The target's status and the budget hold every error.
   cell_search_->scan_near_cells().IgnoreError();
-  scan_selected_cells();
+  scan_selected_chunks();
   scanner.drain_pipeline();
 }
 
@@ -86,12 +89,12 @@ void SegmentScan::scan_far_cells() {
   declare_far_work();
   if (!finish_step()) return;
   cell_search_->scan_far_groups().IgnoreError();
-  scan_selected_cells();
+  scan_selected_chunks();
 }
 
 // Filters only move the bound, so they never make a query far. A list ends the scan early.
 void SegmentScan::declare_far_work() {
-  if (target.routing_gap <= 0 && !is_proof && !list_plan_ && !chunks_ &&
+  if (target.routing_gap <= 0 && !is_proof && !list_plan_ &&
       !seeks_only_first_hit(context_.query.goal) &&
       cell_statistics_.base_distances[cells::kCellStage] >
           file.header.calibration.min_far_distance) {
@@ -111,29 +114,40 @@ Status SegmentScan::score_nodes(const cells::NodeBatch& batch) {
 }
 
 bool SegmentScan::accept_cell(std::uint32_t cell_index) {
-  if (!chunks_ && !scanner.is_filter_selective()) return true;
-  if (chunks_ && !chunks_->fills_cell(cell_index)) {
-    selected_cells_.push_back(cell_index);
-    if (selected_cells_.size() >= selection_step_) scan_selected_cells();
+  if (is_listed_) return false;
+  if (!chunks_ && has_resident_list() &&
+      count_scan_work() >= list_plan_->row_count / kDecodedRowsPerWorkUnit) {
+    context_.pool.get_collector().assume_hidden_neighbors();
+    chunks_.emplace(file, filter, list_plan_->merchant_indexes);
+  }
+  if (chunks_ && chunks_->queue_cell(cell_index)) {
+    if (++queued_cell_count_ >= kSelectedCellsPerStep ||
+        chunks_->count_queued_chunks() >= kSelectedChunksPerStep) {
+      scan_selected_chunks();
+    }
     return false;
   }
+  if (!scanner.is_filter_selective()) return true;
   const std::uint32_t merchant = file.resident.cells[cell_index].sole_merchant_index;
   if (merchant == kMixedMerchants || filter.is_visible(merchant)) return true;
   scanner.count_rejection();
   return false;
 }
 
-void SegmentScan::scan_selected_cells() {
-  if (chunks_ && finish_step()) scan_rows(chunks_->list_cell_rows(selected_cells_));
-  selected_cells_.clear();
-  selection_step_ = std::min(2 * selection_step_, kSelectedCellsPerStep);
+void SegmentScan::scan_selected_chunks() {
+  if (!chunks_ || is_listed_) return;
+  queued_cell_count_ = 0;
+  const std::span<const std::uint32_t> rows = chunks_->take_visible_rows();
+  if (!finish_step()) return;
+  scan_rows(rows);
+  if (should_list_rows()) list_rows();
 }
 
 // A scan ends early if the passing rows are near the query, as those of its own category are. So a
 // long list is used only if the scan rejects nearly all rows, or has cost half as much already.
 bool SegmentScan::should_list_rows() {
-  const WorkUnits work =
-      scanner.get_work() + cell_statistics_.byte_count / cells::kBytesPerWorkUnit;
+  if (is_listed_) return false;
+  const WorkUnits work = count_scan_work();
   if (!has_planned_by_visibility_ && scanner.is_filter_selective() &&
       work > 4 * kMerchantCost * file.resident.merchant_ids.size()) {
     has_planned_by_visibility_ = true;
@@ -143,7 +157,14 @@ bool SegmentScan::should_list_rows() {
   }
   if (!list_plan_) return false;
   const std::size_t row_count = list_plan_->row_count;
-  return row_count <= get_short_list_row_count() || 2 * work >= list_plan_->estimate_cost() ||
+  const bool is_bounded = target.routing_gap > 0 && context_.pool.get_exact_bound() > kLowestScore;
+  if (row_count <= kMinShortListRowCount ||
+      (!is_bounded && row_count <= kShortListRowsPerCell * file.resident.cells.size())) {
+    return true;
+  }
+  // A scan of selected chunks scores only listed rows, so it loses little against the list.
+  if (has_resident_list()) return work >= 3 * list_plan_->estimate_cost() / 2;
+  return 2 * work >= list_plan_->estimate_cost() ||
          (scanner.is_filter_highly_selective() &&
           row_count <= get_max_listed_row_count(file.get_row_count()));
 }
@@ -152,7 +173,7 @@ void SegmentScan::list_rows() {
   const ListPlan& plan = list_plan_.value();
   is_listed_ = true;
   context_.pool.get_collector().assume_hidden_neighbors();
-  scanner.flush_nodes();
+  scanner.start_list(settings_.list_rule);
   if (!finish_step(plan.page_count * index::kPageReadCost)) return;
   context_.statistics.page_read_count += plan.page_count;
   context_.statistics.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
@@ -173,15 +194,14 @@ void SegmentScan::scan_rows(std::span<const std::uint32_t> rows) {
 }
 
 float SegmentScan::find_sufficient_best_score() const {
-  if (is_proof) return kLowestScore;
+  if (is_proof || is_listed_) return kLowestScore;
   const cells::Ball scanned =
       cells::make_ball(context_.pool.get_exact_bound(), file.header.calibration.rules.last_hit);
   return index::find_sufficient_best_score([&](float best_score) {
     const cells::Ball ball = cells::make_ball(best_score, get_first_hit_rule(target));
     bool is_covered = ball.distance <= scanned.distance;
     for (const cells::Stage stage : {cells::kGroupStage, cells::kCellStage})
-      is_covered &=
-          is_listed_ || cells::get_max_gap(ball, stage) <= cells::get_max_gap(scanned, stage);
+      is_covered &= cells::get_max_gap(ball, stage) <= cells::get_max_gap(scanned, stage);
     for (const cells::Stage stage : {cells::kCodeStage, cells::kNodeStage})
       is_covered &=
           ball.factors[stage] * ball.distance <= scanned.factors[stage] * scanned.distance;

@@ -60,23 +60,23 @@ class SegmentScan final : private cells::NodeScorer {
   // Runs the checkpoint, and shrinks the ball. Returns false if this scan must stop.
   bool finish_step(index::WorkUnits extra_work = 0);
   void declare_far_work();
-  // Scoring this many rows costs less than ranking the many cells that their distant hits admit.
-  std::size_t get_short_list_row_count() const;
   bool should_list_rows();
   void list_rows();
-  void scan_selected_cells();
+  bool has_resident_list() const;
+  index::WorkUnits count_scan_work() const;
+  void scan_selected_chunks();
   void scan_rows(std::span<const std::uint32_t> rows);
 
   const PassContext& context_;
+  const ScanSettings& settings_;
   cells::CellQuery cell_query_;
   cells::ScanStatistics cell_statistics_;
   std::optional<cells::CellSearch> cell_search_;
   std::optional<ListPlan> list_plan_;
-  // Set if the query names merchants whose lists are resident, but too long to score whole.
+  // For a resident list. It replaces the sign scan once that has cost as much as decoding the list.
   std::optional<ChunkSelection> chunks_;
-  std::vector<std::uint32_t> selected_cells_;
-  std::size_t selection_step_ = 4;
-  bool has_planned_by_visibility_ = false;
+  std::size_t queued_cell_count_ = 0;  // Of chunks_.
+  bool has_planned_by_visibility_;
   bool is_listed_ = false;  // Every passing row has been scored.
 };
 

@@ -28,15 +28,19 @@ bool is_exact_goal(index::SearchGoal goal) {
 ScanSettings choose_settings(const SearchQuery& query, const SearchTarget& target) {
   const SegmentFile& file = get_segment(target).get_file();
   if (is_exact_goal(query.goal) || is_proved_always(file))
-    return {{.last_hit = cells::kExactRule}, /*is_proof=*/true};
-  cells::HitRule rule = seeks_only_first_hit(query.goal) ? get_first_hit_rule(target)
-                                                         : file.header.calibration.rules.last_hit;
-  // A lower effort shrinks the ball instead. See CodeScanner::get_ball_score.
-  const float effort = std::max(query.effort, 1.0F);
-  for (cells::StageFactors* factors : {&rule.near_factors, &rule.far_factors}) {
-    for (float& factor : *factors) factor = std::min(factor * effort, 1.0F);
-  }
-  return {{.last_hit = rule}, /*is_proof=*/false};
+    return {{.last_hit = cells::kExactRule}, cells::kExactRule, /*is_proof=*/true};
+  const auto apply_effort = [&](cells::HitRule rule) {
+    // A lower effort shrinks the ball instead. See CodeScanner::get_ball_score.
+    for (cells::StageFactors* factors : {&rule.near_factors, &rule.far_factors}) {
+      for (float& factor : *factors) factor = std::min(factor * std::max(query.effort, 1.0F), 1.0F);
+    }
+    return rule;
+  };
+  const cells::CalibratedRules& rules = file.header.calibration.rules;
+  return {{.last_hit = apply_effort(seeks_only_first_hit(query.goal) ? get_first_hit_rule(target)
+                                                                     : rules.last_hit)},
+          apply_effort(rules.first_hit),
+          /*is_proof=*/false};
 }
 
 // A search with any goal but SearchGoal::kHitsAndBestMatch.
@@ -54,9 +58,10 @@ class Search {
         pool_(query, hits),
         context_{query, pool_, statistics, std::bind_front(&Search::run_checkpoint, this)} {
     for (const SearchTarget* target : targets) {
-      settings_.push_back(trial_rule != nullptr
-                              ? ScanSettings{{.last_hit = *trial_rule}, /*is_proof=*/false}
-                              : choose_settings(query, *target));
+      settings_.push_back(
+          trial_rule != nullptr
+              ? ScanSettings{{.last_hit = *trial_rule}, *trial_rule, /*is_proof=*/false}
+              : choose_settings(query, *target));
     }
   }
 
