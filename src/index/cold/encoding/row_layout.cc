@@ -15,7 +15,7 @@ namespace {
 using Vectors = std::span<const simd::Int8Vector>;
 
 // With one photo per product, and with four. Photos that share a node are cheaper to scan.
-constexpr double kMinMeanCellSize = 384;
+constexpr double kMinMeanCellSize = 416;
 constexpr double kMaxMeanCellSize = 512;
 // Bounds the quadratic packing of a cell that k-means could not split.
 constexpr std::size_t kMaxComparedBlockCount = 512;
