@@ -257,4 +257,35 @@ CalibratedRules calibrate_rules(const CellIndex& index, const CalibrationTarget&
   return calibrate_rules(index.get_node_count(), make_finder, target, options);
 }
 
+float calibrate_clear_match_share(const CellIndex& index, const CalibrationTarget& target,
+                                  const HitRule& hit_rule, CalibrationOptions options) {
+  // Above this share, most best hits are ordinary neighbors.
+  constexpr float kMaxShare = 0.8F;
+  constexpr std::size_t kProbesPerMiss = 1000;
+  // Real matches lie farther apart than planted ones.
+  constexpr float kSafetyFactor = 0.9F;
+  constexpr float kMatchTolerance = 2e-4F;
+  // A small index plants fewer photos.
+  constexpr std::size_t kMaxPhotoCount = 512;
+  constexpr std::size_t kNodesPerPhoto = 128;
+  options.stored_count = std::min(kMaxPhotoCount, index.get_node_count() / kNodesPerPhoto);
+  const std::vector<StoredPhoto> sample = draw_sample(target, options);
+  if (sample.empty()) return 0;
+  const std::vector<Probe> probes = make_planted_probes(target, sample, hit_rule, options);
+  std::vector<float> shares(probes.size() + 1, 1);
+  run_in_parallel(options.thread_count, probes.size(), 16, [&](auto begin, auto end, auto) {
+    for (std::size_t rank = begin; rank < end && !options.stop_token.stop_requested(); ++rank) {
+      const Probe& probe = probes[rank];
+      index::HitCollector hits(index::kCalibratedLimit, /*group_by_product=*/true);
+      target.search_graph(probe.query, std::nullopt, hit_rule, hits);
+      if (hits.is_full() &&
+          hits.get_best_score() <
+              compute_dot_product(probe.query, probe.photo.vector) - kMatchTolerance)
+        shares[rank] = std::sqrt((1 - hits.get_best_score()) / (1 - hits.get_score_bound()));
+    }
+  });
+  std::ranges::sort(shares);
+  return std::min(kSafetyFactor * shares[probes.size() / kProbesPerMiss], kMaxShare);
+}
+
 }  // namespace kestrel::cells

@@ -23,6 +23,11 @@ struct CalibratedRules {
 CalibratedRules calibrate_rules(const CellIndex& index, const CalibrationTarget& target,
                                 const CalibrationOptions& options);
 
+// Returns the share of the last hit's distance within which the first hit of search_graph is nearly
+// never beaten by a planted match that it has missed. Such a hit needs no search for a better one.
+float calibrate_clear_match_share(const CellIndex& index, const CalibrationTarget& target,
+                                  const HitRule& hit_rule, CalibrationOptions options);
+
 // Sets the lowest factors of the first three stages for a probe.
 using ScanFactorFinder = std::function<void(const Probe&, const Ball&, StageFactors&)>;
 // Returns a finder for the probes of these nodes.

@@ -1,7 +1,7 @@
 // What both tiers share in following a SearchGoal.
 #pragma once
 
-#include <cmath>
+#include <algorithm>
 
 #include "index/common/segment_index.h"
 
@@ -25,20 +25,6 @@ inline SearchQuery apply_goal(SearchQuery query, const HitCollector& hits) {
 // True if SearchGoal::kBestMatch must follow the SearchGoal::kHits of `target`.
 inline bool needs_best_match(const SearchTarget& target, const HitCollector& hits) {
   return target.status.ok() && hits.get_match_score() < target.sufficient_best_score;
-}
-
-// Returns a SearchTarget::sufficient_best_score. is_covered(best_score) tells whether the finished
-// search has done all that one for the best match would do, and must hold for higher scores too.
-float find_sufficient_best_score(const auto& is_covered) {
-  constexpr int kBisectionStepCount = 10;
-  if (is_covered(-1.0F)) return -INFINITY;
-  if (!is_covered(1.0F)) return INFINITY;
-  float score = 1;
-  for (int step = 0; step < kBisectionStepCount; ++step) {
-    const float lower_score = score - 1.0F / (1 << step);
-    if (is_covered(lower_score)) score = lower_score;
-  }
-  return score;
 }
 
 }  // namespace kestrel::index

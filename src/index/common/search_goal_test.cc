@@ -14,13 +14,5 @@ TEST(SearchGoalTest, OnlyBestMatchExcludesRowsFarBelowTheKnownBestScore) {
   EXPECT_EQ(apply_goal({.goal = SearchGoal::kHits}, hits).min_score, -INFINITY);
 }
 
-TEST(SearchGoalTest, SufficientBestScoreRoundsUp) {
-  const float score = find_sufficient_best_score([](float score) { return score >= 0.9F; });
-  EXPECT_GE(score, 0.9F);
-  EXPECT_LT(score, 0.902F);
-  EXPECT_EQ(find_sufficient_best_score([](float) { return true; }), -INFINITY);
-  EXPECT_EQ(find_sufficient_best_score([](float) { return false; }), INFINITY);
-}
-
 }  // namespace
 }  // namespace kestrel::index

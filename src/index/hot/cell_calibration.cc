@@ -1,7 +1,6 @@
 #include "index/hot/cell_calibration.h"
 
 #include "base/bytes.h"
-#include "base/parallel.h"
 #include "index/cells/calibration.h"
 #include "index/hot/cell_scorer.h"
 #include "index/hot/graph_search.h"
@@ -10,15 +9,6 @@ namespace kestrel::hot {
 namespace {
 
 constexpr std::size_t kWorkSampleCount = 32;
-// Above this share, most best hits are ordinary neighbors.
-constexpr float kMaxClearMatchShare = 0.8F;
-constexpr std::size_t kProbesPerClearMiss = 1000;
-constexpr float kClearMatchSafetyFactor =
-    0.9F;  // Real matches lie farther apart than planted ones.
-constexpr float kMatchTolerance = 2e-4F;
-// A small index plants fewer photos.
-constexpr std::size_t kMaxPlantedPhotoCount = 512;
-constexpr std::size_t kNodesPerPlantedPhoto = 128;
 // A search for the best match is cheap up to this work, which is about that of its messages.
 constexpr index::WorkUnits kCheapScanWork = 100'000;
 constexpr std::array kCheapScales = {1.2F, 1.5F, 2.0F, INFINITY};
@@ -107,32 +97,6 @@ class HotCalibrationTarget final : public cells::CalibrationTarget {
   const MerchantFilter visibility_ = MerchantFilter::make_unrestricted();
 };
 
-// Returns the share of the bound below which the best hit of a walk is nearly never beaten by a
-// planted match that the walk has missed.
-float select_clear_match_share(const HotCalibrationTarget& target,
-                               const cells::CalibrationOptions& options) {
-  const std::vector<cells::StoredPhoto> sample = cells::draw_sample(target, options);
-  if (sample.empty()) return kMinClearMatchShare;
-  const std::vector<cells::Probe> probes =
-      cells::make_planted_probes(target, sample, cells::kExactRule, options);
-  std::vector<float> shares(probes.size() + 1, 1);
-  run_in_parallel(options.thread_count, probes.size(), 16, [&](auto begin, auto end, auto) {
-    for (std::size_t rank = begin; rank < end && !options.stop_token.stop_requested(); ++rank) {
-      const cells::Probe& probe = probes[rank];
-      index::HitCollector hits(index::kCalibratedLimit, /*group_by_product=*/true);
-      target.search_graph(probe.query, std::nullopt, cells::kExactRule, hits);
-      if (hits.is_full() &&
-          hits.get_best_score() <
-              compute_dot_product(probe.query, probe.photo.vector) - kMatchTolerance)
-        shares[rank] = graph::convert_to_length(hits.get_best_score()) /
-                       graph::convert_to_length(hits.get_score_bound());
-    }
-  });
-  std::ranges::sort(shares);
-  return std::clamp(kClearMatchSafetyFactor * shares[probes.size() / kProbesPerClearMiss],
-                    kMinClearMatchShare, kMaxClearMatchShare);
-}
-
 }  // namespace
 
 void calibrate_cells(const IndexData& data, RowRange rows, std::size_t thread_count,
@@ -167,12 +131,9 @@ void calibrate_cells(const IndexData& data, RowRange rows, std::size_t thread_co
   const index::WorkUnits work = measure_mean_work({rules.first_hit, rules.last_hit});
   cells.calibration = {
       rules, static_cast<std::uint32_t>(std::min<index::WorkUnits>(work, UINT32_MAX)),
-      select_clear_match_share(
-          target,
-          {.stored_count = std::min(kMaxPlantedPhotoCount,
-                                    cells.get_index().get_node_count() / kNodesPerPlantedPhoto),
-           .thread_count = thread_count,
-           .stop_token = stop_token})};
+      std::max(kMinClearMatchShare, cells::calibrate_clear_match_share(
+                                        cells.get_index(), target, rules.last_hit,
+                                        {.thread_count = thread_count, .stop_token = stop_token}))};
 }
 
 }  // namespace kestrel::hot

@@ -62,6 +62,7 @@ struct ScanCalibration {
   cells::CalibratedRules rules;
   // A query with a higher base distance of cells is about as far from the rows as a random vector.
   float min_far_distance = HUGE_VALF;
+  float clear_match_share = 0;  // See cells::calibrate_clear_match_share.
 };
 
 // The start of page 0 in every version.

@@ -151,10 +151,12 @@ Result<ScanCalibration> calibrate_scan(const ColdSegment& segment, std::size_t t
   if (is_proved_always(segment.get_file())) return ScanCalibration();
   const cells::CellIndex& index = *segment.get_file().resident.cell_index;
   const SegmentTarget target(segment);
+  const cells::CalibrationOptions options{.hit_miss_scale = kHitMissScale,
+                                          .thread_count = thread_count};
+  const cells::CalibratedRules rules = cells::calibrate_rules(index, target, options);
   const ScanCalibration calibration{
-      cells::calibrate_rules(index, target,
-                             {.hit_miss_scale = kHitMissScale, .thread_count = thread_count}),
-      measure_min_far_distance(index, target)};
+      rules, measure_min_far_distance(index, target),
+      cells::calibrate_clear_match_share(index, target, rules.last_hit, options)};
   RETURN_IF_ERROR(target.get_status());
   return calibration;
 }

@@ -1,7 +1,5 @@
 #include "index/cold/search/segment_scan.h"
 
-#include "index/common/search_goal.h"
-
 namespace kestrel::cold {
 namespace {
 
@@ -25,12 +23,6 @@ constexpr WorkUnits kMerchantCost = 2;
 constexpr WorkUnits kFarWorkFactor = 4;
 
 }  // namespace
-
-const cells::HitRule& get_first_hit_rule(const index::SearchTarget& target) {
-  const cells::CalibratedRules& rules = get_segment(target).get_file().header.calibration.rules;
-  // Only the query's own partition is certain to have been searched for the hits.
-  return target.routing_gap > 0 ? rules.first_hit : rules.joint_first_hit;
-}
 
 SegmentScan::SegmentScan(const PassContext& context, index::SearchTarget& search_target,
                          std::uint32_t target_index, const ScanSettings& settings)
@@ -194,19 +186,11 @@ void SegmentScan::scan_rows(std::span<const std::uint32_t> rows) {
 }
 
 float SegmentScan::find_sufficient_best_score() const {
-  if (is_proof || is_listed_) return kLowestScore;
-  const cells::Ball scanned =
-      cells::make_ball(context_.pool.get_exact_bound(), file.header.calibration.rules.last_hit);
-  return index::find_sufficient_best_score([&](float best_score) {
-    const cells::Ball ball = cells::make_ball(best_score, get_first_hit_rule(target));
-    bool is_covered = ball.distance <= scanned.distance;
-    for (const cells::Stage stage : {cells::kGroupStage, cells::kCellStage})
-      is_covered &= cells::get_max_gap(ball, stage) <= cells::get_max_gap(scanned, stage);
-    for (const cells::Stage stage : {cells::kCodeStage, cells::kNodeStage})
-      is_covered &=
-          ball.factors[stage] * ball.distance <= scanned.factors[stage] * scanned.distance;
-    return is_covered;
-  });
+  // Without a bound, the scan has scored every row.
+  if (is_proof || is_listed_ || context_.pool.get_exact_bound() == kLowestScore)
+    return kLowestScore;
+  const float share = file.header.calibration.clear_match_share;
+  return 1 - share * share * (1 - context_.pool.get_exact_bound());
 }
 
 }  // namespace kestrel::cold

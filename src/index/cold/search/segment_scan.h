@@ -24,9 +24,6 @@ struct PassContext {
   std::function<bool(index::WorkUnits)> run_checkpoint;
 };
 
-// Returns the calibrated rule for the best match in `target`.
-const cells::HitRule& get_first_hit_rule(const index::SearchTarget& target);
-
 // Borrows its reference arguments. A failed read sets the status of the target. Not thread-safe.
 class SegmentScan final : private cells::NodeScorer {
  public:

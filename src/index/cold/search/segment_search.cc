@@ -37,8 +37,11 @@ ScanSettings choose_settings(const SearchQuery& query, const SearchTarget& targe
     return rule;
   };
   const cells::CalibratedRules& rules = file.header.calibration.rules;
-  return {{.last_hit = apply_effort(seeks_only_first_hit(query.goal) ? get_first_hit_rule(target)
-                                                                     : rules.last_hit)},
+  // Only the query's own partition is certain to have been searched for the hits.
+  const cells::HitRule& first_hit_rule =
+      target.routing_gap > 0 ? rules.first_hit : rules.joint_first_hit;
+  return {{.last_hit =
+               apply_effort(seeks_only_first_hit(query.goal) ? first_hit_rule : rules.last_hit)},
           apply_effort(rules.first_hit),
           /*is_proof=*/false};
 }
