@@ -13,7 +13,7 @@ CLUSTER_ROW_COUNT = 500
 QUERY_COUNT = 500
 
 
-def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
+def test_both_tiers_find_an_atypical_match_beside_a_tight_cluster(cluster):
     random = np.random.default_rng(1)
     photos, _ = make_photos(random)
     centers = photos[-CLUSTER_COUNT:]
@@ -27,10 +27,13 @@ def test_hot_tier_finds_an_atypical_match_beside_a_tight_cluster(cluster):
     cluster.gateway.change_visibility([1], mode="public")
     ids = np.arange(len(rows), dtype=np.uint64)
     import_rows(cluster, Corpus(rows, queries, ids, ids, np.ones_like(ids)), len(rows), 1)
-    wait_until_indexed(cluster, 1, "hot")
-    miss_count = 0
-    for query in queries:
-        scores = rows @ query
-        answer = cluster.gateway.search_until_complete(query.tolist(), timeout_ms=3000)
-        miss_count += scores[get_hit_ids(answer)].max() < scores.max() - 1e-4
-    assert miss_count < 0.01 * QUERY_COUNT
+    min_scores = [(rows @ query).max() - 1e-4 for query in queries]
+    for tier in ("hot", "cold"):
+        if tier == "cold":
+            cluster.gateway.run_handoff(cluster.gateway.change_visibility([2], mode="public"))
+        wait_until_indexed(cluster, 1, tier)
+        miss_count = 0
+        for query, min_score in zip(queries, min_scores, strict=True):
+            answer = cluster.gateway.search_until_complete(query.tolist(), timeout_ms=3000)
+            miss_count += (rows[get_hit_ids(answer)] @ query).max() < min_score
+        assert miss_count < 0.01 * QUERY_COUNT, tier

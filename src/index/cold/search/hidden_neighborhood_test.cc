@@ -87,6 +87,20 @@ TEST_F(HiddenNeighborhoodTest, FindsOutliersTowardAFarQuery) {
   EXPECT_LT(count_missed_matches(data.rows, data.queries, 0), kQueryCount / 100);
 }
 
+TEST_F(HiddenNeighborhoodTest, FindsOutliersOfNamedMerchantsTowardAFarQuery) {
+  dataset::Dataset data = make_mixed_dataset(10, /*spread=*/1, /*query_offset=*/6);
+  for (ImageRow& row : data.rows) row.merchant_id = mix_bits(row.product_id) % 20;
+  add_segment(data.rows);
+  const std::array<MerchantId, 5> merchant_ids = {0, 1, 2, 3, 4};
+  std::size_t miss_count = 0;
+  for (std::size_t index = 0; index < kQueryCount; ++index) {
+    index::SearchQuery query = make_query(data.queries[index]);
+    query.merchant_ids = std::span(merchant_ids).first(1 + index % merchant_ids.size());
+    miss_count += search_index(query).at(0).score < search_exactly(query).at(0).score ? 1 : 0;
+  }
+  EXPECT_LT(miss_count, kQueryCount / 100);
+}
+
 // The scores of a pair of photos differ by 0.00003 in float32, or in every second pair by just over
 // the documented tolerance of 0.0001.
 TEST_F(HiddenNeighborhoodTest, StoredPrecisionReordersOnlyScoresWithinTheTolerance) {
