@@ -15,8 +15,11 @@ constexpr double kMatchMissShare = 0.009;
 // Of the graph and the scan together. Probes overstate the misses of the scan alone, but not these.
 constexpr double kJointMissShare = 0.006;
 constexpr double kHitMissShare = 0.013;
-// The stages lose probes in these proportions. The cell stage decides most of the work.
-constexpr std::array<double, kStageCount> kStageWeights = {0.3, 1, 0.25, 0.15, 0.08};
+// The stages lose probes in these proportions. The cells decide most of the work for a match. The
+// larger ball of the hits holds more nodes, so there the later stages matter as much.
+using StageWeights = std::array<double, kStageCount>;
+constexpr StageWeights kMatchWeights = {0.5, 1, 0.25, 0.15, 0.08};
+constexpr StageWeights kHitWeights = {0.3, 1, 1, 0.5, 0.1};
 // The graph searches for this share of the probes, times a stage's weight: those that need its
 // highest factors.
 constexpr double kSearchedShare = 0.08;
@@ -35,7 +38,8 @@ struct MeasuredList {
   std::span<const Probe> probes;
   std::vector<StageFactors> factors;
   std::vector<Outcome> outcomes;  // Of the graph's search.
-  double valid_share = 1;         // Of the probes that no other photo beats.
+  double miss_scale = 1;
+  double valid_share = 1;  // Of the probes that no other photo beats.
 };
 
 // Returns the ranks of `factors`, by descending factor of `stage`.
@@ -47,16 +51,19 @@ std::vector<std::uint32_t> sort_by_factor(std::span<const StageFactors> factors,
   return ranks;
 }
 
-// Returns the lowest factors, in the proportions of kStageWeights, that lose at most
+// Returns the lowest factors, in the proportions of `weights`, that lose at most
 // `max_miss_count` of the probes that need `factors`.
-StageFactors select_factors(std::span<const StageFactors> factors, double max_miss_count) {
+StageFactors select_factors(std::span<const StageFactors> factors, const StageWeights& weights,
+                            double max_miss_count) {
   std::array<std::vector<std::uint32_t>, kStageCount> orders;
   for (std::size_t stage = 0; stage < kStageCount; ++stage)
     orders[stage] = sort_by_factor(factors, stage);
-  for (auto miss_count = static_cast<std::size_t>(max_miss_count);; --miss_count) {
+  // A stage that loses nothing leaves its share to the others.
+  for (auto miss_count = static_cast<std::size_t>(max_miss_count / weights[kNodeStage]);;
+       --miss_count) {
     StageFactors selected{};
     for (std::size_t stage = 0; stage < kStageCount; ++stage) {
-      const auto rank = static_cast<std::size_t>(kStageWeights[stage] * miss_count);
+      const auto rank = static_cast<std::size_t>(weights[stage] * miss_count);
       if (rank < factors.size()) selected[stage] = factors[orders[stage][rank]][stage];
     }
     const auto is_lost = [&](const StageFactors& required) {
@@ -79,7 +86,8 @@ HitRule fit_rule(HitRule rule, std::span<const MeasuredList> lists, double miss_
           required.push_back(list.factors[rank]);
       }
       const StageFactors selected =
-          select_factors(required, miss_share * list.valid_share * list.probes.size());
+          select_factors(required, rule.typical_distance > 0 ? kMatchWeights : kHitWeights,
+                         list.miss_scale * miss_share * list.valid_share * list.probes.size());
       std::ranges::transform(factors, selected, factors.begin(), std::ranges::max);
     };
     raise_factors(rule.min_near_score, rule.near_factors);
@@ -132,12 +140,15 @@ class Calibrator {
 
     CalibratedRules rules;
     HitRule rule = make_empty_rule(probes.last_hits[0], /*has_moved_matches=*/false);
-    rules.last_hit = fit_rule(rule, measure_lists(probes.last_hits, rule, find_factors),
-                              kHitMissShare * options_.hit_miss_scale, Outcome::kBeaten);
+    std::vector<MeasuredList> lists = measure_lists(probes.last_hits, rule, find_factors);
+    // The farthest queries of a list have nearly all of its misses.
+    for (MeasuredList& list : std::span(lists).subspan(1)) list.miss_scale = 0.6;
+    rules.last_hit =
+        fit_rule(rule, lists, kHitMissShare * options_.hit_miss_scale, Outcome::kBeaten);
 
     probes.first_hits.push_back(make_planted_probes(target_, sample, rules.last_hit, options_));
     rule = make_empty_rule(probes.first_hits[0], /*has_moved_matches=*/true);
-    std::vector<MeasuredList> lists = measure_lists(probes.first_hits, rule, find_factors);
+    lists = measure_lists(probes.first_hits, rule, find_factors);
     for (MeasuredList& list : lists) search_hardest_probes(rules.last_hit, list);
     estimate_valid_share(rules.last_hit, lists.back());
     const auto fit_match_rule = [&](double miss_share, Outcome min_ignored_outcome) {
@@ -203,7 +214,7 @@ class Calibrator {
     for (std::size_t stage = 0; stage < kStageCount; ++stage) {
       const std::vector<std::uint32_t> order = sort_by_factor(list.factors, stage);
       const auto count =
-          static_cast<std::size_t>(kSearchedShare * kStageWeights[stage] * order.size());
+          static_cast<std::size_t>(kSearchedShare * kMatchWeights[stage] * order.size());
       for (const std::uint32_t rank : std::span(order).first(count)) {
         if (list.factors[rank][stage] > 0 &&
             std::exchange(list.outcomes[rank], Outcome::kMissed) == Outcome::kUnknown)

@@ -153,6 +153,10 @@ void CellIndex::store_node(const EncodedNode& node, const SlotLocation& location
               std::max(static_cast<int>(std::floor(node.min_cosine * 127 - 1e-3F)), -127));
   raise_bound(cell_centroids[location.cell].max_radius, decode_radius(extent.max_radii[rank]));
   raise_bound(group_centroids[location.group].max_radius, node.max_group_radius);
+  if (groups[location.group].holds_outliers != 0) {
+    for (Centroid* centroid : {&cell_centroids[location.cell], &group_centroids[location.group]})
+      raise_bound(centroid->mean_squared_radius, centroid->max_radius * centroid->max_radius);
+  }
 
   if (!has_node_ranges) {
     store_shared(slot_nodes[slot], node.node);
@@ -182,7 +186,8 @@ Status CellIndex::fill_group(std::uint32_t group, const GroupLayout& layout,
       nodes.push_back(encode_node(members[member], shapes[member], cell_centroid, group_centroid));
     std::size_t cell_node_count = 0;
     for (const EncodedNode& node : nodes) {
-      if (node.max_radius < node.min_radius) continue;  // It has no photos.
+      const bool has_photos = node.min_radius <= node.max_radius;
+      if (!has_photos || layout.holds_outliers) continue;
       add_squared_radius(cell_centroids[cell], node.mean_squared_radius, ++cell_node_count);
       add_squared_radius(group_centroids[group], node.mean_squared_group_radius,
                          ++group_node_count);
@@ -232,11 +237,18 @@ CellCounts CellIndex::get_counts() const {
 Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout> layout,
                                                     const NodeReader& read_nodes,
                                                     const CellOptions& options) {
-  // Appends need a cell. Its centroid is the origin.
-  const GroupLayout empty_group{.cells = std::vector<CellLayout>(1)};
-  if (layout.empty()) layout = {&empty_group, 1};
-  CellCounts counts{.group_count = static_cast<std::uint32_t>(layout.size())};
-  for (const GroupLayout& group : layout) {
+  // Appends need a cell of each kind. An added one has its centroid at the origin.
+  std::vector<GroupLayout> empty_groups;
+  for (const bool holds_outliers : {false, true}) {
+    const bool is_required = options.max_appended_count > 0 || (layout.empty() && !holds_outliers);
+    if (is_required &&
+        std::ranges::count(layout, holds_outliers, &GroupLayout::holds_outliers) == 0)
+      empty_groups.push_back({std::vector<CellLayout>(1), holds_outliers});
+  }
+  std::vector<std::reference_wrapper<const GroupLayout>> all_groups(layout.begin(), layout.end());
+  all_groups.insert(all_groups.end(), empty_groups.begin(), empty_groups.end());
+  CellCounts counts{.group_count = static_cast<std::uint32_t>(all_groups.size())};
+  for (const GroupLayout& group : all_groups) {
     for (const CellLayout& cell : group.cells) {
       const std::size_t tile_count = std::max<std::size_t>(count_tiles(cell.nodes.size()), 1);
       ++counts.cell_count;
@@ -247,7 +259,7 @@ Result<std::unique_ptr<CellIndex>> CellIndex::build(std::span<const GroupLayout>
   auto index = std::make_unique<CellIndex>(counts, options);
   index->extents.resize(counts.cell_count);
   std::uint32_t cell_index = 0;
-  for (const GroupLayout& group : layout) {
+  for (const GroupLayout& group : all_groups) {
     index->groups.push_back({cell_index, static_cast<std::uint32_t>(group.cells.size()),
                              group.holds_outliers ? 1U : 0U});
     Column sum = Column::Zero();
@@ -321,29 +333,35 @@ Status CellIndex::finish_load(std::size_t node_limit) {
                     counts.group_count, counts.cell_count, counts.tile_count, node_limit);
 }
 
-std::vector<SlotLocation> CellIndex::find_near_cells(const Vector& vector,
-                                                     std::size_t cell_count) const {
-  const CenterRanking ranking(*this, vector);
+// As in arrange_cells, a node far from its cell is an outlier, unless there are too many.
+SlotLocation CellIndex::select_cell(const NodeShape& shape) {
+  CenterRanking ranking(*this, shape.vector);
   KESTREL_CHECK(!ranking.near_cells.empty(), "all groups hold outliers");
-  std::vector<RankedCenter> cells = ranking.near_cells;
-  cell_count = std::min(cell_count, cells.size());
-  std::ranges::partial_sort(cells, cells.begin() + cell_count, {}, &RankedCenter::squared_distance);
-  std::vector<SlotLocation> locations;
-  for (const auto [distance, cell] : std::span(cells).first(cell_count)) {
-    const auto group =
-        std::ranges::upper_bound(groups.get_span(), cell, {}, &Group::first_cell) - 1;
-    locations.push_back(
-        {static_cast<std::uint32_t>(group - groups.get_span().begin()), cell, cell});
+  RankedCenter cell = std::ranges::min(ranking.near_cells, {}, &RankedCenter::squared_distance);
+  const Centroid& centroid = cell_centroids[cell.index];
+  const float max_distance = std::max(centroid.max_radius * centroid.max_radius,
+                                      (1 + kMinOutlierExcess) * centroid.mean_squared_radius);
+  if (cell.squared_distance > max_distance &&
+      appended_outlier_count_ < get_max_outlier_count(node_count_)) {
+    std::vector<RankedCenter> cells;
+    ranking.select_cells(ranking.select_groups(/*holds_outliers=*/true, kNoLimits), kNoLimits,
+                         cells);
+    if (!cells.empty()) {
+      cell = std::ranges::min(cells, {}, &RankedCenter::squared_distance);
+      ++appended_outlier_count_;
+    }
   }
-  return locations;
+  const std::span<const Group> all_groups = groups.get_span();
+  const auto group = std::ranges::upper_bound(all_groups, cell.index, {}, &Group::first_cell) - 1;
+  return {static_cast<std::uint32_t>(group - all_groups.begin()), cell.index, cell.index};
 }
 
-std::optional<SlotLocation> CellIndex::find_slot(SlotLocation location, std::uint32_t node) const {
+std::optional<SlotLocation> CellIndex::find_free_slot(SlotLocation location) const {
   std::optional<SlotLocation> result;
   visit_extents(location.cell, [&](std::uint32_t extent) {
     const std::uint32_t* begin = &slot_nodes[extents[extent].first_tile * kTileSize];
     const std::uint32_t* end = begin + extents[extent].capacity;
-    const std::uint32_t* slot = std::find(begin, end, node);
+    const std::uint32_t* slot = std::find(begin, end, kNoNode);
     if (slot != end)
       result = {location.group, location.cell, extent,
                 static_cast<std::uint32_t>(slot - slot_nodes.data())};
@@ -354,14 +372,14 @@ std::optional<SlotLocation> CellIndex::find_slot(SlotLocation location, std::uin
 
 std::uint32_t CellIndex::append_node(std::uint32_t node, const NodeShape& shape) {
   KESTREL_CHECK(!has_node_ranges, "the index is immutable");
-  SlotLocation location = find_near_cells(shape.vector, 1)[0];
+  SlotLocation location = select_cell(shape);
   std::size_t cell_node_count = 0;
   visit_extents(location.cell, [&](std::uint32_t extent) {
     cell_node_count += extents[extent].node_count;
     location.extent = extent;
     return true;
   });
-  if (const auto free_slot = find_slot(location, kNoNode)) {
+  if (const auto free_slot = find_free_slot(location)) {
     location = *free_slot;
   } else {
     location.extent = add_extent(cell_node_count / kGrowthDivisor, extents[location.extent]);
@@ -370,30 +388,16 @@ std::uint32_t CellIndex::append_node(std::uint32_t node, const NodeShape& shape)
   const EncodedNode encoded =
       encode_node(node, shape, decode_centroid(cell_centroids[location.cell]),
                   decode_centroid(group_centroids[location.group]));
-  add_squared_radius(cell_centroids[location.cell], encoded.mean_squared_radius,
-                     cell_node_count + 1);
-  add_squared_radius(group_centroids[location.group], encoded.mean_squared_group_radius,
-                     (cell_node_count + 1) * groups[location.group].cell_count);
+  if (groups[location.group].holds_outliers == 0) {
+    add_squared_radius(cell_centroids[location.cell], encoded.mean_squared_radius,
+                       cell_node_count + 1);
+    add_squared_radius(group_centroids[location.group], encoded.mean_squared_group_radius,
+                       (cell_node_count + 1) * groups[location.group].cell_count);
+  }
   store_node(encoded, location);
   ++node_count_;
   ++appended_count_;
   return location.slot;
-}
-
-void CellIndex::widen_node(std::uint32_t node, const NodeShape& shape) {
-  constexpr std::size_t kSearchedCellCount = 16;
-  KESTREL_CHECK(!has_node_ranges, "the index is immutable");
-  std::optional<SlotLocation> location;
-  for (const SlotLocation& cell : find_near_cells(shape.vector, kSearchedCellCount)) {
-    if (!location) location = find_slot(cell, node);
-  }
-  if (!location) location = locate_nodes({&node, 1})[0];
-  KESTREL_CHECK(location.has_value(), "node={} has no slot", node);
-  NodeShape stored_shape = shape;
-  stored_shape.signs = get_signs(location->slot);
-  store_node(encode_node(node, stored_shape, decode_centroid(cell_centroids[location->cell]),
-                         decode_centroid(group_centroids[location->group])),
-             *location);
 }
 
 void CellIndex::remove_nodes(const std::function<bool(std::uint32_t node)>& is_removed,

@@ -57,7 +57,7 @@ struct CellOptions {
 struct Group {
   std::uint32_t first_cell;
   std::uint32_t cell_count;
-  std::uint32_t holds_outliers;  // 0 or 1. Searches apply only true bounds to such a group.
+  std::uint32_t holds_outliers;  // 0 or 1. Searches allow such a group a wider gap.
 };
 
 // The nodes of one cell, with CellOptions::has_node_ranges.
@@ -107,8 +107,6 @@ class CellIndex {
 
   // Adds a node to a near cell, and returns its slot, which may be that of a removed node.
   std::uint32_t append_node(std::uint32_t node, const NodeShape& shape);
-  // Widens the bounds for the photos that have joined a node, and sets its owner.
-  void widen_node(std::uint32_t node, const NodeShape& shape);
   // Frees the slots of the nodes that `is_removed` accepts. It reads the slots in
   // [first_slot, end_slot). Searches
   // that have begun may still pass on those nodes.
@@ -170,9 +168,9 @@ class CellIndex {
   // Calls visit(extent_index) for each extent of `cell`, until it returns false.
   template <typename Visit>
   void visit_extents(std::uint32_t cell, const Visit& visit) const;
-  // Returns the locations of the first slots of the `cell_count` cells nearest to `vector`.
-  std::vector<SlotLocation> find_near_cells(const Vector& vector, std::size_t cell_count) const;
-  std::optional<SlotLocation> find_slot(SlotLocation location, std::uint32_t node) const;
+  // Returns the cell for a new node, with its first extent.
+  SlotLocation select_cell(const NodeShape& shape);
+  std::optional<SlotLocation> find_free_slot(SlotLocation location) const;
   EncodedNode encode_node(std::uint32_t node, const NodeShape& shape, const Vector& cell_centroid,
                           const Vector& group_centroid) const;
   // Assigns new tiles for `node_count` nodes, at most a full extent.
@@ -185,6 +183,7 @@ class CellIndex {
 
   std::atomic<std::size_t> node_count_ = 0;
   std::atomic<std::size_t> appended_count_ = 0;
+  std::size_t appended_outlier_count_ = 0;
 };
 
 }  // namespace kestrel::cells

@@ -121,11 +121,6 @@ void add_groups(NodeVectors vectors, Cells cells, const LayoutOptions& options, 
 // exceeds the usual one there. Their gaps would be larger by that excess.
 graph::Cluster extract_outliers(NodeVectors vectors, std::vector<GroupLayout>& groups,
                                 std::size_t thread_count) {
-  // Every search tests the codes of most outliers, so they must be few.
-  constexpr double kMaxShare = 0.005;
-  constexpr double kCheapCount = 2048;
-  constexpr double kMaxCheapShare = 0.02;
-  constexpr float kMinRelativeExcess = 0.5F;
   std::vector<float> excesses(vectors.size());
   run_in_parallel(thread_count, groups.size(), 1, [&](auto group, auto, auto) {
     const auto raise_excesses = [&](const graph::Cluster& nodes) {
@@ -135,7 +130,7 @@ graph::Cluster extract_outliers(NodeVectors vectors, std::vector<GroupLayout>& g
         const float excess =
             (view_column(normalize_code(vectors[node])) - view_column(mean)).squaredNorm() -
             usual_distance;
-        if (excess > kMinRelativeExcess * usual_distance)
+        if (excess > kMinOutlierExcess * usual_distance)
           excesses[node] = std::max(excesses[node], excess);
       }
     };
@@ -151,10 +146,9 @@ graph::Cluster extract_outliers(NodeVectors vectors, std::vector<GroupLayout>& g
     for (const CellLayout& cell : group.cells) node_count += cell.nodes.size();
   }
   if (node_count == 0) return {};
-  const double share = std::clamp(kCheapCount / node_count, kMaxShare, kMaxCheapShare);
   std::vector<float> reordered_excesses = excesses;
   const float max_excess =
-      find_quantile(reordered_excesses, 1 - share * node_count / vectors.size());
+      find_quantile(reordered_excesses, 1 - get_max_outlier_count(node_count) / vectors.size());
   graph::Cluster outliers;
   const auto is_outlier = [&](std::uint32_t node) { return excesses[node] > max_excess; };
   for (GroupLayout& group : groups) {

@@ -1,6 +1,7 @@
 // Divides nodes into k-means cells, and cells into groups. Deterministic.
 #pragma once
 
+#include <algorithm>
 #include <stop_token>
 
 #include "index/graph/clustering.h"
@@ -18,6 +19,14 @@ struct LayoutOptions {
   std::size_t thread_count = 1;
   std::stop_token stop_token;  // A stopped call returns no groups.
 };
+
+// The squared distance of an outlier from its centroid exceeds the mean one by at least this share.
+inline constexpr float kMinOutlierExcess = 0.5F;
+
+// A search tests the codes of many outliers, so they must be few.
+inline double get_max_outlier_count(std::size_t node_count) {
+  return std::clamp(2048.0, 0.005 * node_count, 0.02 * node_count);
+}
 
 struct CellLayout {
   Vector centroid;       // Any point near the nodes, such as their mean.

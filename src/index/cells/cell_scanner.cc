@@ -5,11 +5,11 @@
 namespace kestrel::cells {
 
 ExtentScan make_extent_scan(const CellIndex& index, const Vector& query, const Balls& balls,
-                            float base_distance) {
+                            GapBase base) {
   ExtentScan scan{query.data(), index.cell_centroids.data(), index.extents.data(),
                   index.tiles.data()};
   for (const Ball& ball : balls)
-    scan.balls[scan.ball_count++] = {make_center_limits(base_distance, ball, kCellStage),
+    scan.balls[scan.ball_count++] = {make_center_limits(base, ball, kCellStage),
                                      ball.factors[kCodeStage]};
   return scan;
 }
@@ -106,25 +106,25 @@ Status CellScanner::score_matches(std::span<TileMatches> matches) {
       {{nodes_.data(), node_count}, {slots_.data(), node_count}, {cells_.data(), node_count}});
 }
 
-Status CellScanner::scan_cells(std::span<const RankedCenter> cells, float base_distance) {
+Status CellScanner::scan_cells(std::span<const RankedCenter> cells, GapBase base) {
   std::size_t queue_size = 0;
   for (auto next_cell = cells.begin(); next_cell != cells.end() || queue_size > 0;) {
     queue_.resize(std::max(
         queue_.size(), std::max(queue_size, batch_size_) + kMaxScannedExtentCount + kListPadding));
-    CenterLimits limits = make_center_limits(base_distance, scorer_.get_balls(), kCellStage);
+    CenterLimits limits = make_center_limits(base, scorer_.get_balls(), kCellStage);
     for (; next_cell != cells.end() && queue_size < batch_size_; ++next_cell) {
       if (!limits.admits_center(next_cell->squared_distance,
                                 data_.cell_centroids[next_cell->index]))
         continue;
       if (!scorer_.accept_cell(next_cell->index)) {
-        limits = make_center_limits(base_distance, scorer_.get_balls(), kCellStage);
+        limits = make_center_limits(base, scorer_.get_balls(), kCellStage);
         continue;
       }
       prefetch_line(&data_.extents[next_cell->index]);
       queue_[queue_size++] = {*next_cell, next_cell->index};
     }
     if (queue_size == 0) break;
-    ExtentScan scan = make_extent_scan(data_, query_, scorer_.get_balls(), base_distance);
+    ExtentScan scan = make_extent_scan(data_, query_, scorer_.get_balls(), base);
     scan.skips_codes = skips_codes_;
     const ScanProgress progress =
         kernels_.scan_extents(scan, queue_.data(), queue_size, matches_.data());

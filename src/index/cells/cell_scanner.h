@@ -10,7 +10,7 @@ namespace kestrel::cells {
 
 // Borrows `index` and `query`.
 ExtentScan make_extent_scan(const CellIndex& index, const Vector& query, const Balls& balls,
-                            float base_distance);
+                            GapBase base);
 
 class CellScanner {
  public:
@@ -18,9 +18,8 @@ class CellScanner {
   CellScanner(const CellIndex& data, const CellQuery& query, NodeScorer& scorer,
               ScanStatistics& statistics);
 
-  // Scans `cells` in batches. The scorer's balls may shrink after each. With an infinite
-  // `base_distance`, only radii exclude a cell.
-  Status scan_cells(std::span<const RankedCenter> cells, float base_distance);
+  // Scans `cells` in batches. The scorer's balls may shrink after each.
+  Status scan_cells(std::span<const RankedCenter> cells, GapBase base);
 
   // With so few nodes, the balls reach so many cells that reading the whole column is faster.
   static bool prefers_column_scan(const NodeFilter& filter) {

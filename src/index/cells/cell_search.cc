@@ -9,7 +9,7 @@ bool passes_sign_test(const CellIndex& index, const Vector& query, const Ball& b
       {{cell, location.extent}}};
   std::array<TileMatches, kMatchCapacity> matches;
   const ScanProgress progress = get_tile_kernels().scan_extents(
-      make_extent_scan(index, query, {{ball}, 1}, HUGE_VALF), queue.data(), 1, matches.data());
+      make_extent_scan(index, query, {{ball}, 1}, {HUGE_VALF}), queue.data(), 1, matches.data());
   return std::any_of(matches.begin(), matches.begin() + progress.match_count,
                      [&](TileMatches match) {
                        return match.tile == location.slot / kTileSize &&
@@ -63,7 +63,7 @@ index::WorkUnits CellSearch::estimate_work() {
 
 Status CellSearch::scan_near_cells() {
   sort_roughly(ranking_.near_cells);
-  return scanner_.scan_cells(ranking_.near_cells, ranking_.base_distances[kCellStage]);
+  return scanner_.scan_cells(ranking_.near_cells, ranking_.get_base(false, kCellStage));
 }
 
 Status CellSearch::scan_groups(bool holds_outliers) {
@@ -85,7 +85,7 @@ Status CellSearch::scan_groups(bool holds_outliers) {
     }
     count_centers(ranking_.select_cells(std::span(batch).first(count),
                                         get_limits(holds_outliers, kCellStage), cells));
-    RETURN_IF_ERROR(scanner_.scan_cells(cells, get_base_distance(holds_outliers, kCellStage)));
+    RETURN_IF_ERROR(scanner_.scan_cells(cells, ranking_.get_base(holds_outliers, kCellStage)));
   }
   return {};
 }
@@ -116,11 +116,11 @@ void find_scan_factors(const CellIndex& index, const Vector& query, const Ball& 
     trial.factors[kCodeStage] = factor;
     return passes_sign_test(index, query, trial, cell, location);
   });
-  if (index.groups[location.group].holds_outliers != 0) return;
   const auto set_factor = [&](Stage stage, float squared_distance, const Centroid& centroid) {
-    const float origin =
-        get_gap_origin(ranking.base_distances[stage], centroid.mean_squared_radius, ball);
-    factors[stage] = std::clamp((squared_distance - origin) / ball.gap_unit, 0.0F, 1.0F);
+    const GapBase base = ranking.get_base(index.groups[location.group].holds_outliers != 0, stage);
+    const float origin = get_gap_origin(base.distance, centroid.mean_squared_radius, ball);
+    factors[stage] =
+        std::clamp((squared_distance - origin) / ball.gap_unit - base.extra_factor, 0.0F, 1.0F);
   };
   set_factor(kCellStage, cell.squared_distance, index.cell_centroids[location.cell]);
   const float group_distance = ranking.far_groups[location.group].squared_distance;

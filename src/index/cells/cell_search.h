@@ -26,12 +26,8 @@ class CellSearch {
  private:
   void count_centers(std::size_t count);
   Status scan_groups(bool holds_outliers);
-  // Only radii exclude outliers.
-  float get_base_distance(bool holds_outliers, Stage stage) const {
-    return holds_outliers ? HUGE_VALF : ranking_.base_distances[stage];
-  }
   CenterLimits get_limits(bool holds_outliers, Stage stage) const {
-    return make_center_limits(get_base_distance(holds_outliers, stage), balls_, stage);
+    return make_center_limits(ranking_.get_base(holds_outliers, stage), balls_, stage);
   }
 
   const CellIndex& data_;

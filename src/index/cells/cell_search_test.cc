@@ -128,22 +128,6 @@ TEST(CellSearchTest, ExactRuleEqualsBruteForceAfterAppendsAndRemovals) {
   }
 }
 
-TEST(CellSearchTest, WideningCoversFarPhotosAndSetsTheOwner) {
-  constexpr std::uint16_t kSharedOwner = UINT16_MAX;
-  TestNodes nodes = make_uneven_nodes(kNodeCount, 2);
-  const auto index = nodes.build_index(kNodeCount);
-  std::mt19937_64 generator(2);
-  for (std::uint32_t node = 0; node < kNodeCount; node += 4) {
-    nodes.shapes[node].photos.push_back(draw_unit_vector(generator));
-    nodes.shapes[node].owner = kSharedOwner;
-    index->widen_node(node, nodes.shapes[node]);
-  }
-  expect_exact_results(*index, nodes, accept_node);
-  std::vector<std::uint8_t> owners(kOwnerCount);
-  owners[kSharedOwner] = 1;
-  expect_exact_results(*index, nodes, [](std::uint32_t node) { return node % 4 == 0; }, {owners});
-}
-
 class EvenNodeFilter final : public SlotFilter {
  public:
   explicit EvenNodeFilter(const CellIndex& index) : index_(index) {}

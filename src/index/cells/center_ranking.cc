@@ -7,8 +7,6 @@
 namespace kestrel::cells {
 namespace {
 
-constexpr CenterLimits kNoLimits{HUGE_VALF, HUGE_VALF, HUGE_VALF};
-
 // Unlike simd::quantize_query, it keeps the basis. The query need not have unit length.
 simd::Int16Query encode_query(const Vector& query) {
   constexpr float kMaxComponent = 32'000;
@@ -42,16 +40,16 @@ std::vector<RankedCenter> select_nearest(std::span<const RankedCenter> centers, 
 
 }  // namespace
 
-CenterLimits make_center_limits(float base_distance, const Ball& ball, Stage stage) {
-  const float max_gap = get_max_gap(ball, stage);
-  return {ball.distance, get_gap_origin(base_distance, 0, ball) + max_gap,
-          ball.distance * ball.distance / 2 + max_gap};
+CenterLimits make_center_limits(GapBase base, const Ball& ball, Stage stage) {
+  const float max_gap = get_max_gap(ball, stage) + base.extra_factor * ball.gap_unit;
+  return {ball.distance, get_gap_origin(base.distance, 0, ball) + max_gap,
+          ball.min_excess + max_gap};
 }
 
-CenterLimits make_center_limits(float base_distance, const Balls& balls, Stage stage) {
+CenterLimits make_center_limits(GapBase base, const Balls& balls, Stage stage) {
   CenterLimits limits{};
   for (const Ball& ball : balls) {
-    const CenterLimits own = make_center_limits(base_distance, ball, stage);
+    const CenterLimits own = make_center_limits(base, ball, stage);
     limits = {std::max(limits.distance, own.distance), std::max(limits.limit, own.limit),
               std::max(limits.max_excess, own.max_excess)};
   }

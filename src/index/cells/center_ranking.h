@@ -20,16 +20,27 @@ namespace kestrel::cells {
 // raises it if those are much tighter than this one.
 inline float get_gap_origin(float base_distance, float mean_squared_radius, const Ball& ball) {
   const float squared_distance = ball.distance * ball.distance;
-  return std::max({base_distance, squared_distance, mean_squared_radius + squared_distance / 2});
+  return std::max({base_distance, squared_distance, mean_squared_radius + ball.min_excess});
 }
 
 inline float get_max_gap(const Ball& ball, Stage stage) {
   return ball.factors[stage] < 1 ? ball.factors[stage] * ball.gap_unit : HUGE_VALF;
 }
 
-CenterLimits make_center_limits(float base_distance, const Ball& ball, Stage stage);
+inline constexpr CenterLimits kNoLimits{HUGE_VALF, HUGE_VALF, HUGE_VALF};
+
+// Added to the factors for groups and cells of outliers, which few probes reach.
+inline constexpr float kOutlierFactor = 0.15F;
+
+// The base distance of a stage, for one kind of group.
+struct GapBase {
+  float distance;
+  float extra_factor = 0;
+};
+
+CenterLimits make_center_limits(GapBase base, const Ball& ball, Stage stage);
 // For the union of the balls.
-CenterLimits make_center_limits(float base_distance, const Balls& balls, Stage stage);
+CenterLimits make_center_limits(GapBase base, const Balls& balls, Stage stage);
 
 // Orders `centers` by ascending distance, except within 1/64 of their range.
 void sort_roughly(std::vector<RankedCenter>& centers);
@@ -46,6 +57,9 @@ class CenterRanking {
                            std::vector<RankedCenter>& cells);
   // Returns the far groups of one kind that `limits` admits, in no order.
   std::vector<RankedCenter> select_groups(bool holds_outliers, const CenterLimits& limits) const;
+  GapBase get_base(bool holds_outliers, Stage stage) const {
+    return {base_distances[stage], holds_outliers ? kOutlierFactor : 0};
+  }
   float measure_cell(std::uint32_t cell) const;
 
   // By index. The distance of a near group is infinite.

@@ -11,6 +11,8 @@ Ball make_ball(float score, const HitRule& rule) {
   ball.sine = std::sqrt(std::max(0.0F, 1 - ball.score * ball.score));
   ball.distance = std::sqrt(2 - 2 * ball.score);
   ball.gap_unit = 2 * ball.distance;
+  // A moved match is off its cell by most of the distance. An ordinary hit is not.
+  ball.min_excess = (rule.typical_distance > 0 ? 0.5F : -0.25F) * ball.distance * ball.distance;
   if (rule.typical_distance > 0)
     ball.gap_unit *= std::clamp(ball.distance / rule.typical_distance, 0.3F, 1.5F);
   std::ranges::copy(score >= rule.min_near_score ? rule.near_factors : rule.far_factors,

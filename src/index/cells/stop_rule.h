@@ -47,7 +47,8 @@ struct Ball {
   float score;
   float sine;  // Of the angle whose cosine is `score`.
   float distance;
-  float gap_unit;  // See get_gap_origin.
+  float gap_unit;    // See get_gap_origin.
+  float min_excess;  // Likewise.
   float factors[kStageCount];
 };
 

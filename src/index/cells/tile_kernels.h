@@ -49,6 +49,8 @@ struct Centroid {
   float scale;
   float squared_norm;
   // Of the photos around it. The mean is an estimate once nodes are appended or removed.
+  // For outliers it is the square of the maximum, so that a gap never hides one from its own
+  // vector.
   float max_radius;
   float mean_squared_radius;
 };
