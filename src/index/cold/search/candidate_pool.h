@@ -53,10 +53,7 @@ class CandidatePool {
   float predict_score_bound() const;
   bool is_bounded_by_min_score() const { return admission_bound_ <= query_.min_score; }
   // The score that a row must reach, by the rows that have been read.
-  float get_exact_bound() const {
-    return std::max({hits_.get_score_bound(), query_.min_score,
-                     seeks_only_first_hit(query_.goal) ? hits_.get_best_score() : kLowestScore});
-  }
+  float get_exact_bound() const;
 
   index::HitCollector& get_collector() const { return hits_; }
   bool has_merchant_cap() const { return hits_.get_max_per_merchant() > 0; }
@@ -78,6 +75,10 @@ class CandidatePool {
  private:
   // True if the candidate needs no read, whatever the bound is.
   bool is_superseded(const Candidate& candidate) const;
+  // See HitCollector::get_match_score.
+  bool is_ignored_copy(float score) const {
+    return query_.goal == index::SearchGoal::kBestMatch && score >= index::kMinCopyScore;
+  }
   void add_provisional_hit(const Candidate& candidate);
   void prune_candidates();
   // Returns how many deviations below the predicted bound a candidate is still worth a read.

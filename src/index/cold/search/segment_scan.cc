@@ -19,8 +19,8 @@ constexpr std::size_t kDecodedRowsPerWorkUnit = 2;
 constexpr WorkUnits kSegmentCost = 3000;
 // Evaluating one merchant's visibility.
 constexpr WorkUnits kMerchantCost = 2;
-// The work of a far query for its hits and its best match, per unit of its cell scan for the hits.
-constexpr WorkUnits kFarWorkFactor = 4;
+// The work of a far query for its hits and its best match, per node of the segment.
+constexpr WorkUnits kFarNodeCost = 5;
 
 }  // namespace
 
@@ -70,6 +70,8 @@ void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances
   cell_search_.emplace(*file.resident.cell_index, cell_query_, static_cast<NodeScorer&>(*this),
                        cell_statistics_);
   target.base_distances = cell_statistics_.base_distances;
+  declare_far_work();
+  if (!finish_step()) return;
   // The target's status and the budget hold every error.
   cell_search_->scan_near_cells().IgnoreError();
   scan_selected_chunks();
@@ -78,8 +80,6 @@ void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances
 
 void SegmentScan::scan_far_cells() {
   if (!cell_search_ || is_listed_ || !finish_step()) return;
-  declare_far_work();
-  if (!finish_step()) return;
   cell_search_->scan_far_groups().IgnoreError();
   scan_selected_chunks();
 }
@@ -90,7 +90,7 @@ void SegmentScan::declare_far_work() {
       !seeks_only_first_hit(context_.query.goal) &&
       cell_statistics_.base_distances[cells::kCellStage] >
           file.header.calibration.min_far_distance) {
-    declare_work(context_.query, kFarWorkFactor * cell_search_.value().estimate_work());
+    declare_work(context_.query, kFarNodeCost * file.resident.get_node_count());
   }
 }
 
