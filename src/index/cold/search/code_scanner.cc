@@ -148,7 +148,6 @@ void CodeScanner::scan_nodes(const cells::NodeBatch& batch, std::size_t begin, s
         filter_.prefetch_tag(row);
       } else {
         prefetch_code(node);
-        prefetch_signs(location);
       }
     }
   }
