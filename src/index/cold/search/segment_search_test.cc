@@ -231,6 +231,23 @@ TEST_F(SegmentSearchTest, FindsTheGarmentOnAnotherBackground) {
   }
 }
 
+TEST_F(SegmentSearchTest, RepostOfTheQueryDoesNotHideTheGarmentOnAnotherBackground) {
+  const dataset::Dataset data = dataset::make_background_dataset(36'000, 300, 0.55);
+  std::vector<ImageRow> rows = data.rows;
+  for (const Vector& vector : data.queries) {
+    ImageRow& row = rows.emplace_back(rows[0]);
+    row.image_id = row.product_id = row.position = 2 * rows.size();
+    row.vector = encode_half_vector(vector);
+  }
+  add_segment(rows);
+  const auto search_without_repost = [&](const Vector& vector, float) {
+    const std::vector<index::Hit> hits = search_index(make_query(vector));
+    EXPECT_EQ(hits.at(0).score, 1);
+    return std::vector(hits.begin() + 1, hits.end());
+  };
+  EXPECT_LT(dataset::count_missed_matches(data, search_without_repost), 3);
+}
+
 TEST_F(SegmentSearchTest, FiltersKeepRecall) {
   add_segment(make_rows(kLargeRowCount));
   for (const TimeMs duration_s : {3, 600, 25'000}) {
