@@ -69,7 +69,9 @@ bool CandidatePool::is_superseded(const Candidate& candidate) const {
 void CandidatePool::add_provisional_hit(const Candidate& candidate) {
   const float score = std::min(candidate.estimate - kSelectionBias * candidate.deviation, 1.0F);
   if (score <= std::max(provisional_hits_.get_score_bound(), query_.min_score) ||
-      candidate.may_fail_filter || is_ignored_copy(get_upper_bound(candidate, kMaxDeviationCount)) || taken_pages_.contains(get_page_key(candidate)) ||
+      candidate.may_fail_filter ||
+      is_ignored_copy(get_upper_bound(candidate, kMaxDeviationCount)) ||
+      taken_pages_.contains(get_page_key(candidate)) ||
       scores_by_product_key_.contains(candidate.product_key)) {
     return;
   }
@@ -116,7 +118,8 @@ void CandidatePool::record_score(std::uint64_t product_key, float score) {
 
 void CandidatePool::update_bounds() {
   provisional_hits_ = index::HitCollector(provisional_limit_, true, hits_.get_max_per_merchant());
-  provisional_hits_.raise_best_score(seeks_only_first_hit(query_.goal) ? get_exact_bound() : hits_.get_best_score());
+  provisional_hits_.raise_best_score(seeks_only_first_hit(query_.goal) ? get_exact_bound()
+                                                                       : hits_.get_best_score());
   for (index::Hit hit : hits_.get_hits()) {
     if (!query_.group_by_product) hit.product_id = hit.position;
     if (!is_ignored_copy(hit.score)) provisional_hits_.add_hit(hit);

@@ -207,7 +207,7 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
   EXPECT_LT(mean_distance_count_, kLargeRowCount / 2);
   // With a match from another segment, only the rule for the hits decides the scan.
   std::size_t distance_count = 0;
-  const index::Hit match{.product_id = kLargeRowCount, .score = 1};
+  const index::Hit match{.product_id = kLargeRowCount, .score = 0.995F};
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     SearchQuery query = make_query({});
     make_absent_item(query, seed);
@@ -314,6 +314,7 @@ TEST_F(SegmentSearchTest, LongMerchantListsAreScoredOnlyInNearCells) {
   const ColdSegment& segment = add_segment(rows);
   SearchQuery copy_query = make_query(decode_half_vector(rows.front().vector));
   copy_query.merchant_ids = merchant_ids;
+  copy_query.goal = index::SearchGoal::kHits;
   const ListPlan plan = SegmentFilter(segment, copy_query).plan_query_list().value();
   ASSERT_EQ(plan.merchant_indexes.size(), merchant_ids.size());
   EXPECT_EQ(search_index(copy_query).at(0).image_id, rows.front().image_id);
