@@ -43,8 +43,8 @@ class AttributeStore {
                    LogPosition position);
   // Frees the history that only reads before `position` need.
   void expire_history(LogPosition position);
-  // Frees the values of the rows below `first_row`, which nothing may read or change any more. One
-  // more thread may call it.
+  // Frees the values of the rows below `first_row`, which nothing may change any more. get_values
+  // then gives them arbitrary values. One more thread may call it.
   void release_rows(std::uint32_t first_row);
 
   // The next three load a file, and keep no history.

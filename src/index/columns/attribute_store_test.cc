@@ -214,6 +214,8 @@ TEST(AttributeStoreTest, TakesLittleMemoryAndEstimatesShares) {
   AttributeMatcher(&store, {&condition, 1}, 0).append_rows(remaining, expected);
   store.release_rows(remaining.begin);
   EXPECT_LT(store.get_memory_bytes(), memory_bytes / 3);
+  // A search can still hold a hit of an evicted row.
+  EXPECT_LE(store.get_values(0, 0).size(), 4);
   std::vector<std::uint32_t> listed;
   AttributeMatcher(&store, {&condition, 1}, 0).append_rows(remaining, listed);
   EXPECT_EQ(listed, expected);

@@ -2,6 +2,8 @@
 // appends rows, and readers take no lock.
 #pragma once
 
+#include <algorithm>
+
 #include "index/columns/word_array.h"
 
 namespace kestrel::columns {
@@ -24,11 +26,11 @@ class RunMap {
   std::uint32_t release_rows(std::uint32_t first_row);
 
   std::uint32_t get_row_count() const { return row_count_.load(std::memory_order_acquire); }
-  // The methods below require row_index < get_row_count().
+  // The methods below require row_index < get_row_count(). A released row gives any valid run.
   std::uint32_t find_run(std::uint32_t row_index) const {
     const std::uint64_t word = load_word(row_index / kRowsPerWord);
     const auto starts = static_cast<std::uint32_t>(word << (31 - row_index % kRowsPerWord));
-    return static_cast<std::uint32_t>(word >> 32) + count_bits(starts) - 1;
+    return std::max(static_cast<std::uint32_t>(word >> 32) + count_bits(starts), 1U) - 1;
   }
   bool starts_run(std::uint32_t row_index) const {
     return (load_word(row_index / kRowsPerWord) >> row_index % kRowsPerWord & 1) != 0;

@@ -287,6 +287,27 @@ TEST(ImportedWriteTest, UploadIsRejectedIfAnUncheckedWriteOverridesARow) {
   }
 }
 
+TEST(ImportedWriteTest, UploadIsRejectedIfAnUncheckedWriteChangesItsAttributes) {
+  using namespace attributes;
+  LogFixture log;
+  log.update_manifest([](auto& next) { next.set_feature_level(manifest::kAttributeLevel); });
+  log.apply_live_write(
+      make_declaration("price", pb::ATTRIBUTE_TYPE_INTEGER, pb::ATTRIBUTE_TARGET_PRODUCT));
+  const auto change_price = [&](ProductId id) {
+    log.apply_live_write(make_attribute_write(
+        pb::ATTRIBUTE_TARGET_PRODUCT,
+        {make_attribute_change(id, {make_integer_value(0, 5)}, std::nullopt)}));
+  };
+  pb::Write imported = make_upload_write(1, 3);
+  imported.mutable_import_origin()->set_checked_position(log.follower.position);
+  change_price(2);
+  log.restart_machine();
+  EXPECT_EQ(log.apply_write(imported), pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+  imported.mutable_import_origin()->set_checked_position(log.follower.position);
+  change_price(4);
+  EXPECT_EQ(log.apply_write(imported), pb::APPEND_OUTCOME_ACCEPTED);
+}
+
 TEST(ImportedWriteTest, DeletionIsRejectedIfAnUncheckedWriteNamesItsImage) {
   std::vector<pb::Write> writes(2, make_upload_write(2, 1));
   writes[1].mutable_import_origin()->set_start_position(6);
