@@ -5,6 +5,7 @@
 # Usage: [VARIABLE=VALUE]... bench/local_peak.sh [kestrel bench options]
 #   IMAGES         Corpus size. Default: 20000000.
 #   CORPUS         reference or trained. Default: reference.
+#   ATTRIBUTES     If set, the products have attributes.
 #   PARTITIONS     Partitions per tier. Default: 4.
 #   DATA_DIR       Cluster directory, kept and reused by later runs. Default: a temporary one.
 #   PORT           First of 100 ports. Default: 8800.
@@ -50,11 +51,11 @@ wait_until_ready() {
 wait_until_ready
 if [[ ! -f $directory/bench.state ]]; then
   "$kestrel" import --config "$directory/cluster.toml" --synthetic "0:$image_count" ${CORPUS:+"--corpus=$CORPUS"} \
-    --hot-partitions "$partition_count" --cold-partitions "$partition_count" >&2
+    --hot-partitions "$partition_count" --cold-partitions "$partition_count" ${ATTRIBUTES:+--with-attributes} >&2
   touch "$directory/bench.state"
   wait_until_ready
 fi
 
 "${bench_command[@]}" --gateway "http://127.0.0.1:$port,http://127.0.0.1:$((port + 1))" \
   --key-file "$directory/admin.key" --images "$image_count" ${CORPUS:+"--corpus=$CORPUS"} \
-  --state-file "$directory/bench.state" "$@"
+  --state-file "$directory/bench.state" ${ATTRIBUTES:+--with-attributes} "$@"
