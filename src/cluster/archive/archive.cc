@@ -82,6 +82,13 @@ ChunkRange get_range(const pb::RecordList& chunk) {
           .after_position = chunk.records(0).first_position() - 1};
 }
 
+Result<pb::RecordList> read_referenced_chunk(store::ObjectStore& store,
+                                             const pb::ObjectReference& reference) {
+  pb::RecordList chunk;
+  RETURN_IF_ERROR(read_referenced_object(store, kChunkMagic, reference, chunk));
+  return chunk;
+}
+
 Result<pb::ObjectReference> Archive::write_chunk(const pb::RecordList& chunk) {
   const ChunkRange range = get_range(chunk);
   ASSIGN_OR_RETURN(const std::string bytes, encode_chunk(chunk));

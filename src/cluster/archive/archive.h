@@ -38,6 +38,10 @@ bool holds_range(const Records& records, ChunkRange range);
 // Requires at least one record.
 ChunkRange get_range(const pb::RecordList& chunk);
 
+// Returns kDataLoss unless the object is a chunk with the checksum of `reference`.
+Result<pb::RecordList> read_referenced_chunk(store::ObjectStore& store,
+                                             const pb::ObjectReference& reference);
+
 // Blocking and thread-safe.
 class Archive {
  public:

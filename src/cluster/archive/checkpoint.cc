@@ -66,13 +66,8 @@ Result<pb::Checkpoint> read_checkpoint(store::ObjectStore& store, const std::str
 
 Result<pb::CheckpointPart> read_checkpoint_part(store::ObjectStore& store,
                                                 const pb::ObjectReference& reference) {
-  ASSIGN_OR_RETURN(const std::string bytes, store.get_object(reference.key()));
-  if (compute_checksum(bytes) != reference.checksum()) {
-    return make_error(StatusCode::kDataLoss, "checksum mismatch: key={} size={}", reference.key(),
-                      bytes.size());
-  }
   pb::CheckpointPart part;
-  RETURN_IF_ERROR(decode_envelope(kPartMagic, reference.key(), bytes, part));
+  RETURN_IF_ERROR(read_referenced_object(store, kPartMagic, reference, part));
   return part;
 }
 

@@ -39,6 +39,17 @@ Status decode_envelope(std::string_view magic, const std::string& key, std::stri
   return make_error(StatusCode::kDataLoss, "malformed message: key={}", key);
 }
 
+Status read_referenced_object(store::ObjectStore& store, std::string_view magic,
+                              const pb::ObjectReference& reference,
+                              google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const std::string bytes, store.get_object(reference.key()));
+  if (compute_checksum(bytes) != reference.checksum()) {
+    return make_error(StatusCode::kDataLoss, "checksum mismatch: key={} size={}", reference.key(),
+                      bytes.size());
+  }
+  return decode_envelope(magic, reference.key(), bytes, message);
+}
+
 Status put_verified_object(store::ObjectStore& store, const std::string& key,
                            std::string_view bytes) {
   RETURN_IF_ERROR(store.put_object(key, bytes));

@@ -1,12 +1,17 @@
 #include "tools/backup/backup.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/bytes.h"
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
+#include "cluster/archive/checkpoint_needs.h"
 #include "cluster/archive/markers.h"
 #include "cluster/log_client/log_client.h"
 #include "io/store/content_claim.h"
+#include "tools/backup/backup_series.h"
 #include "tools/backup/build_objects.h"
+#include "tools/backup/chunk_writer.h"
 #include "tools/backup/manifest_pin.h"
 #include "tools/backup/object_copy.h"
 #include "tools/backup/target_checks.h"
@@ -18,7 +23,6 @@ using namespace std::chrono_literals;
 using log_client::LogClient;
 
 constexpr auto kLogTimeout = 15s;
-constexpr std::size_t kChunkBytes = 16 << 20;
 
 // Runs before and after a forced recovery can read different records at the same positions.
 Status claim_chunk(store::ObjectStore& output, const pb::RecordList& chunk) {
@@ -32,30 +36,135 @@ Status claim_chunk(store::ObjectStore& output, const pb::RecordList& chunk) {
 }
 
 Status copy_records(LogClient& client, const std::shared_ptr<store::ObjectStore>& location,
-                    pb::BackupDescriptor& descriptor) {
+                    LogPosition after_position, pb::BackupDescriptor& descriptor) {
   archive::Archive output(location);
-  pb::RecordList chunk;
-  std::size_t size_bytes = 0;
-  const auto add_record = [&](const pb::Record& record) -> Status {
-    *chunk.add_records() = record;
-    size_bytes += record.ByteSizeLong();
-    if (size_bytes < kChunkBytes && record.last_position() < descriptor.position()) return {};
+  ChunkWriter writer([&](const pb::RecordList& chunk) -> Status {
     RETURN_IF_ERROR(claim_chunk(*location, chunk));
     ASSIGN_OR_RETURN(*descriptor.add_objects(), output.write_chunk(chunk));
-    chunk = {};
-    size_bytes = 0;
     return {};
-  };
+  });
   // The log reads trimmed records from the store, and returns none during an outage.
-  return client.read_records(
-      {.through_position = descriptor.position(), .idle_timeout = store::kLongRetryTimeout},
-      add_record);
+  RETURN_IF_ERROR(client.read_records({.after_position = after_position,
+                                       .through_position = descriptor.position(),
+                                       .idle_timeout = store::kLongRetryTimeout},
+                                      std::bind_front(&ChunkWriter::add_record, &writer)));
+  return writer.finish_chunk();
+}
+
+// Returns the newest backup in the output, whose objects the next one shares, or an empty one.
+Result<pb::BackupDescriptor> read_base_backup(store::ObjectStore& output, bool is_incremental) {
+  ASSIGN_OR_RETURN(const std::vector<LogPosition> positions, list_series_positions(output));
+  if (positions.empty()) return pb::BackupDescriptor();
+  if (is_incremental) return archive::read_descriptor(output, format_series_key(positions.back()));
+  return absl::FailedPreconditionError(
+      "the target already holds incremental backups; add one with --incremental");
+}
+
+// After a forced recovery, equal positions and build IDs may stand for other data.
+Status check_log_continues_backup(LogClient& client, store::ObjectStore& output,
+                                  const pb::BackupDescriptor& base, LogPosition commit_position) {
+  if (base.position() == 0) return {};
+  // The chunks are the last objects.
+  ASSIGN_OR_RETURN(const pb::RecordList chunk,
+                   archive::read_referenced_chunk(output, *base.objects().rbegin()));
+  bool is_equal = false;
+  if (base.position() <= commit_position) {
+    RETURN_IF_ERROR(client.read_records(
+        {.after_position = base.position() - 1, .through_position = base.position()},
+        [&](const pb::Record& record) {
+          is_equal = record.SerializeAsString() == chunk.records().rbegin()->SerializeAsString();
+          return Status();
+        }));
+  }
+  if (is_equal) return {};
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the log has given up the record at position={} of the last backup; use a new output",
+      base.position());
+}
+
+// Adds the chunks of `base` to `chunks`. Moves those of `builds` that the output holds to
+// `descriptor`.
+Status share_objects(store::ObjectStore& output, const pb::BackupDescriptor& base,
+                     std::vector<pb::ObjectReference>& builds,
+                     std::vector<pb::ObjectReference>& chunks, pb::BackupDescriptor& descriptor) {
+  if (base.position() == 0) return {};
+  ASSIGN_OR_RETURN(const ObjectSizes sizes, list_object_sizes(output));
+  absl::flat_hash_map<std::string, const pb::ObjectReference*> stored_builds;
+  for (const pb::ObjectReference& object : base.objects()) {
+    const auto size = sizes.find(object.key());
+    const bool is_stored = size != sizes.end() && size->second == object.size_bytes();
+    if (!object.key().starts_with(archive::kChunkKeyPrefix)) {
+      if (is_stored) stored_builds[object.key()] = &object;
+    } else if (is_stored) {
+      chunks.push_back(object);
+    } else {
+      return make_error(StatusCode::kDataLoss,
+                        "key={} of the last backup is missing or truncated; use a new output",
+                        object.key());
+    }
+  }
+  std::erase_if(builds, [&](const pb::ObjectReference& build) {
+    const auto stored = stored_builds.find(build.key());
+    if (stored != stored_builds.end()) *descriptor.add_objects() = *stored->second;
+    return stored != stored_builds.end();
+  });
+  return {};
+}
+
+Status publish_backup(store::ObjectStore& output, const pb::BackupDescriptor& descriptor) {
+  const std::string key = format_series_key(descriptor.position());
+  RETURN_IF_ERROR(archive::write_descriptor(output, key, descriptor));
+  // If this run has stalled until its pin expired, another one may have deleted its builds.
+  Status status = check_objects_exist(output, descriptor);
+  if (absl::IsAborted(status)) RETURN_IF_ERROR(output.delete_object(key));
+  return status;
+}
+
+Result<BackupResult> write_backup(const config::ClusterContext& cluster, LogClient& client,
+                                  const std::shared_ptr<store::ObjectStore>& output,
+                                  bool is_incremental) {
+  // Read before the pin, so that its position is not the higher one.
+  ASSIGN_OR_RETURN(const pb::BackupDescriptor base, read_base_backup(*output, is_incremental));
+  ManifestPin pin(client, "backup-" + generate_random_token(8));
+  ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
+  if (pinned.manifest().has_pending_import()) {
+    return absl::FailedPreconditionError("a bulk import is in progress; back up after it commits");
+  }
+  RETURN_IF_ERROR(check_log_continues_backup(client, *output, base, pinned.commit_position()));
+  BackupResult result;
+  pb::BackupDescriptor& descriptor = result.descriptor;
+  descriptor.set_cluster_id(cluster.cluster.cluster_id);
+  descriptor.set_embedding_model(cluster.cluster.settings.embedding_model);
+  descriptor.set_position(pinned.commit_position());
+  descriptor.set_time_ms(pinned.log_time_ms());
+  std::vector<pb::ObjectReference> builds = list_build_objects(pinned.manifest());
+  std::vector<pb::ObjectReference> chunks;
+  RETURN_IF_ERROR(share_objects(*output, base, builds, chunks, descriptor));
+  for (const pb::ObjectReference& object : descriptor.objects())
+    result.shared_bytes += object.size_bytes();
+  for (const pb::ObjectReference& object : chunks) result.shared_bytes += object.size_bytes();
+  RETURN_IF_ERROR(copy_objects(
+      *cluster.store, *output, builds,
+      {.verify_row_file = std::bind_front(verify_used_sections, std::cref(pinned.manifest())),
+       .check_target = [&] { return check_store_unused(*output); }}));
+  descriptor.mutable_objects()->Add(builds.begin(), builds.end());
+  descriptor.mutable_objects()->Add(chunks.begin(), chunks.end());
+  RETURN_IF_ERROR(copy_records(client, output, base.position(), descriptor));
+  RETURN_IF_ERROR(check_objects_exist(*output, descriptor));
+  if (is_incremental) {
+    RETURN_IF_ERROR(publish_backup(*output, descriptor));
+  } else {
+    RETURN_IF_ERROR(archive::create_descriptor(*output, archive::kBackupDescriptorKey, descriptor));
+  }
+  return result;
 }
 
 }  // namespace
 
-Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
-                                           const std::shared_ptr<store::ObjectStore>& location) {
+Result<BackupResult> create_backup(const config::ClusterContext& cluster,
+                                   const std::shared_ptr<store::ObjectStore>& location,
+                                   const BackupOptions& options) {
   LogClient client(cluster);
   RETURN_IF_ERROR(client.confirm_commit(make_deadline(kLogTimeout)).status());
   const auto output = std::make_shared<ownership::OwnedStore>(
@@ -63,26 +172,18 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
       ownership::OwnedStore::Writes::kRequired, store::kLongRetryTimeout);
   RETURN_IF_ERROR(output->claim_store());
   RETURN_IF_ERROR(check_store_unused(*output));
-  ManifestPin pin(client, "backup-" + generate_random_token(8));
-  ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
-  if (pinned.manifest().has_pending_import()) {
-    return absl::FailedPreconditionError("a bulk import is in progress; back up after it commits");
-  }
-  pb::BackupDescriptor descriptor;
-  descriptor.set_cluster_id(cluster.cluster.cluster_id);
-  descriptor.set_embedding_model(cluster.cluster.settings.embedding_model);
-  descriptor.set_position(pinned.commit_position());
-  descriptor.set_time_ms(pinned.log_time_ms());
-  std::vector<pb::ObjectReference> objects = list_build_objects(pinned.manifest());
-  RETURN_IF_ERROR(copy_objects(
-      *cluster.store, *output, objects,
-      {.verify_row_file = std::bind_front(verify_used_sections, std::cref(pinned.manifest())),
-       .check_target = [&] { return check_store_unused(*output); }}));
-  descriptor.mutable_objects()->Add(objects.begin(), objects.end());
-  RETURN_IF_ERROR(copy_records(client, output, descriptor));
-  RETURN_IF_ERROR(check_objects_exist(*output, descriptor));
-  RETURN_IF_ERROR(archive::create_descriptor(*output, archive::kBackupDescriptorKey, descriptor));
-  return descriptor;
+  ASSIGN_OR_RETURN(BackupResult result,
+                   write_backup(cluster, client, output, options.is_incremental));
+  if (options.keep_count == 0) return result;
+  const auto read_needs = [&]() -> Result<pb::CheckpointNeeds> {
+    ASSIGN_OR_RETURN(const auto latest, client.get_manifest(make_deadline(kLogTimeout)));
+    return archive::list_checkpoint_needs(latest.manifest());
+  };
+  const Status status = delete_old_backups(*output, options.keep_count, read_needs);
+  if (status.ok()) return result;
+  return make_error(status.code(),
+                    "the backup at position={} is complete, but earlier ones remain: {}",
+                    result.descriptor.position(), get_message(status));
 }
 
 }  // namespace kestrel::backup

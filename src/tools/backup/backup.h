@@ -7,8 +7,21 @@
 
 namespace kestrel::backup {
 
+struct BackupOptions {
+  // Adds a backup to those in the location; see backup_series.h.
+  bool is_incremental = false;
+  // If positive, only this many of those remain.
+  std::size_t keep_count = 0;
+};
+
+struct BackupResult {
+  pb::BackupDescriptor descriptor;
+  std::uint64_t shared_bytes = 0;  // Of the objects that the location already held.
+};
+
 // Backs up a running cluster, including every write acknowledged before the call.
-Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
-                                           const std::shared_ptr<store::ObjectStore>& location);
+Result<BackupResult> create_backup(const config::ClusterContext& cluster,
+                                   const std::shared_ptr<store::ObjectStore>& location,
+                                   const BackupOptions& options = {});
 
 }  // namespace kestrel::backup

@@ -19,7 +19,7 @@ class BackupTest : public testing::Test {
     original.commit_write(make_listing_write(2, false));
     for (int index = 0; index < 20; ++index) original.commit_write(make_upload_write(index, 1000));
     original.commit_write(make_mode_write(8, pb::MERCHANT_MODE_SUSPENDED));
-    descriptor = create_backup(original.context, backup).value();
+    descriptor = create_backup(original.context, backup).value().descriptor;
   }
 
   LogCluster original;
@@ -108,7 +108,7 @@ TEST_F(BackupTest, StalledBackupDoesNotReplaceAFinishedOne) {
   LogPosition finished_position = 0;
   const auto stalled = std::make_shared<InterceptedStore>(output, "log/chunks/", [&] {
     original.commit_write(make_delete_write(1));
-    finished_position = create_backup(original.context, output).value().position();
+    finished_position = create_backup(original.context, output).value().descriptor.position();
   });
   EXPECT_FALSE(create_backup(original.context, stalled).ok());
   EXPECT_EQ(restore_backup(restored.context, *output).value().position(), finished_position);

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "cluster/archive/tail.h"
-#include "cluster/proto/log_storage.pb.h"
+#include "tools/backup/stored_records.h"
 
 namespace kestrel::backup {
 
@@ -14,7 +13,7 @@ class LostStore {
   static Result<std::unique_ptr<LostStore>> open(std::shared_ptr<store::ObjectStore> store,
                                                  std::optional<LogPosition> max_position = {});
 
-  LogPosition get_position() const { return history_.last_position(); }
+  LogPosition get_position() const { return records_->get_position(); }
   // At get_position, without jobs and pins.
   const pb::Manifest& get_manifest() const { return manifest_; }
   // Has no cluster ID and no objects. Its checkpoint is as copy_checkpoint stores it, and absent if
@@ -31,33 +30,18 @@ class LostStore {
   Status copy_history(archive::Archive& target, std::size_t thread_count) const;
 
  private:
-  using RecordVisitor = std::function<Status(pb::Record record)>;
-  using GapVisitor = std::function<Status(archive::ChunkRange gap, const Status& cause)>;
+  LostStore(std::shared_ptr<store::ObjectStore> store, std::unique_ptr<StoredRecords> records)
+      : store_(std::move(store)), records_(std::move(records)) {}
 
-  explicit LostStore(std::shared_ptr<store::ObjectStore> store)
-      : store_(std::move(store)), archive_(store_) {}
-
-  Status read_head(std::optional<LogPosition> max_position);
   Status select_checkpoint();
   // Sets the manifest and the time, and rounds the position down to the end of a record.
   Status replay_manifest();
-  // Returns the history's records in one object, from the one that contains `position`.
-  Result<archive::Records> read_records_at(LogPosition position) const;
-  // Visits, in order, the records that end within `range` and the positions that the store lacks.
-  Status visit_records(archive::ChunkRange range, const RecordVisitor& visit_record,
-                       const GapVisitor& visit_gap) const;
-  // Divides the history at the ends of the store's chunks.
-  std::vector<archive::ChunkRange> list_ranges() const;
   Status copy_ranges(const std::vector<archive::ChunkRange>& ranges, archive::Archive& target,
                      std::size_t thread_count, const std::function<Status()>& check_target,
                      const GapVisitor& visit_gap) const;
 
   const std::shared_ptr<store::ObjectStore> store_;
-  mutable archive::Archive archive_;
-  std::set<archive::TailKey> tail_keys_;
-  // The position before the first one of each chunk and tail object.
-  std::set<LogPosition> object_starts_;
-  pb::RecordHistory history_;
+  const std::unique_ptr<StoredRecords> records_;
   std::optional<pb::Checkpoint> checkpoint_;
   pb::Manifest manifest_;
   TimeMs time_ms_ = 0;

@@ -8,6 +8,7 @@
 #include "support/file_corruption.h"
 #include "support/scripted_replica.h"
 #include "support/temporary_directory.h"
+#include "tools/backup/backup_continuation.h"
 
 namespace kestrel::backup {
 namespace {
@@ -159,6 +160,20 @@ TEST_F(LostStoreTest, OldTailObjectsBecomeAChunkButTheHeadStays) {
   EXPECT_THAT(restore_image_ids().value(), ElementsAre(100, 100));
 }
 
+TEST_F(LostStoreTest, ReaderFollowsTailObjectsIntoTheirChunk) {
+  leader.upload_and_flush(100, 4);
+  const auto records = StoredRecords::open(store, std::nullopt).value();
+  ASSERT_OK(leader.log.run_archiver());
+  ASSERT_OK(leader.write_tail());
+  ASSERT_THAT(list_files(archive::kTailKeyPrefix), SizeIs(1));
+  int record_count = 0;
+  ASSERT_OK(records->visit_records({records->get_position(), 0}, [&](const pb::Record&) {
+    ++record_count;
+    return Status();
+  }));
+  EXPECT_EQ(record_count, 6);
+}
+
 TEST_F(LostStoreTest, RecordsThatAForcedRecoveryGaveUpAreNotRestored) {
   leader.upload_and_flush(100, 2);
   ASSERT_OK(leader.write_checkpoint());
@@ -296,6 +311,37 @@ TEST_F(LostStoreTest, StoreThatHasLostTheHeadGetsItsRecordsAgain) {
   EXPECT_THAT(get_message(leader.write_tail()), HasSubstr("has lost key="));
   ASSERT_OK(leader.write_tail());
   EXPECT_THAT(restore_image_ids().value(), ElementsAre(100, 100, 200));
+}
+
+TEST_F(LostStoreTest, BackupIsContinuedOnlyByItsOwnHistory) {
+  const TemporaryDirectory backup_directory;
+  archive::Archive backup_archive(*store::open_object_store({.url = backup_directory.get_path()}));
+  leader.upload_and_flush(100);
+  pb::BackupDescriptor descriptor;
+  descriptor.set_position(5);
+  pb::RecordList chunk;
+  *chunk.mutable_records() =
+      archive::read_tail_object(*store, *archive::list_tail_keys(*store)->begin())->records();
+  *descriptor.add_objects() = backup_archive.write_chunk(chunk).value();
+  const auto find_end_position = [&](RestorePoint point) -> Result<LogPosition> {
+    ASSIGN_OR_RETURN(const auto continuation, BackupContinuation::open(backup_archive.get_store(),
+                                                                       descriptor, store, point));
+    return continuation->get_descriptor().position();
+  };
+  for (const TimeMs time_ms : {1100, 1200}) {
+    leader.log.time_ms = time_ms;
+    leader.upload_and_flush(200);
+  }
+  EXPECT_EQ(find_end_position({}).value(), 11);
+  EXPECT_EQ(find_end_position({.max_position = 10}).value(), 8);
+  EXPECT_EQ(find_end_position({.max_time_ms = 1100}).value(), 8);
+  EXPECT_EQ(find_end_position({.max_time_ms = 1099}).value(), 5);
+
+  ScriptedLeader successor(store);
+  successor.log.status.term = 1000;
+  successor.upload_and_flush(300, 2);
+  EXPECT_THAT(get_message(find_end_position({}).status()),
+              HasSubstr("has given up the backup's record"));
 }
 
 TEST_F(LostStoreTest, OutdatedCopyOfTheStoreIsLeftUnchanged) {

@@ -1,5 +1,7 @@
 #include "tools/backup/restore.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "base/secrets.h"
@@ -7,6 +9,7 @@
 #include "cluster/config/embedding_model.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/ownership/log_permit.h"
+#include "tools/backup/backup_series.h"
 #include "tools/backup/build_objects.h"
 #include "tools/backup/lost_store.h"
 #include "tools/backup/object_copy.h"
@@ -68,19 +71,87 @@ Status permit_start(OwnedStore& target, const pb::BackupDescriptor& descriptor,
   return archive::write_descriptor(target, archive::kRestoreMarkerKey, descriptor);
 }
 
-Status copy_backup(OwnedStore& target, store::ObjectStore& input,
-                   const pb::BackupDescriptor& descriptor) {
+// Once an origin is claimed, the chunks in the target are those of that restore.
+Status check_no_unclaimed_chunks(OwnedStore& target, const pb::BackupDescriptor& descriptor) {
+  ASSIGN_OR_RETURN(const auto origin, target.read_marker(archive::kOriginMarkerKey));
+  return origin ? Status() : check_no_other_chunks(target, descriptor);
+}
+
+// Returns the keys of the input's descriptors, newest first.
+Result<std::vector<std::string>> list_descriptor_keys(store::ObjectStore& input) {
+  const Status status = input.get_object(archive::kBackupDescriptorKey).status();
+  if (status.ok()) return std::vector<std::string>{archive::kBackupDescriptorKey};
+  if (!absl::IsNotFound(status)) return status;
+  ASSIGN_OR_RETURN(const std::vector<LogPosition> positions, list_series_positions(input));
+  std::vector<std::string> keys(positions.size());
+  std::ranges::transform(positions, keys.rbegin(), format_series_key);
+  return keys;
+}
+
+Status make_input_error(const Status& cause) {
+  return make_error(cause.code(),
+                    "cannot read the backup, and the cluster waits until a restore succeeds: {}",
+                    get_message(cause));
+}
+
+Result<pb::BackupDescriptor> select_backup(store::ObjectStore& input,
+                                           const std::vector<std::string>& keys,
+                                           const RestoreOptions& options) {
+  const RestorePoint& point = options.point;
+  std::vector<LogPosition> positions;
+  for (const std::string& key : keys) {
+    Result<pb::BackupDescriptor> descriptor = archive::read_descriptor(input, key);
+    if (!descriptor.ok()) return make_input_error(descriptor.status());
+    const LogPosition position = positions.emplace_back(descriptor->position());
+    const LogPosition max_position = point.max_position.value_or(position);
+    if ((options.archive ? position <= max_position : position == max_position) &&
+        descriptor->time_ms() <= point.max_time_ms.value_or(INT64_MAX)) {
+      return descriptor;
+    }
+  }
+  return make_error(
+      StatusCode::kOutOfRange, "the input has backups at the positions {}, and none {}",
+      fmt::join(positions, ", "),
+      options.archive ? "precedes that point" : "at that one; --archive reaches later ones");
+}
+
+Result<std::unique_ptr<BackupContinuation>> open_continuation(store::ObjectStore& source,
+                                                              const pb::BackupDescriptor& backup,
+                                                              const RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const auto cluster_id, read_cluster_id(*options.archive));
+  if (cluster_id == backup.cluster_id()) {
+    return BackupContinuation::open(source, backup, open_input(*options.archive, *cluster_id),
+                                    options.point);
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "url={} is not the object store of the backup's cluster {}",
+                    options.archive->get_url(), backup.cluster_id());
+}
+
+Result<pb::BackupDescriptor> copy_backup(const std::shared_ptr<OwnedStore>& target,
+                                         store::ObjectStore& input,
+                                         const pb::BackupDescriptor& backup,
+                                         const RestoreOptions& options) {
   // Release 0.1.0 wrote no owner marker.
-  const auto owned_input =
-      open_input(input, ownership::format_backup_owner(descriptor.cluster_id()));
+  const auto owned_input = open_input(input, ownership::format_backup_owner(backup.cluster_id()));
   store::ObjectStore& source = owned_input->check_owner().ok() ? *owned_input : input;
-  RETURN_IF_ERROR(mark_restore_begun(target));
-  RETURN_IF_ERROR(check_no_other_chunks(target, descriptor));
-  const auto check_target = [&] { return claim_target(target, descriptor); };
+  std::unique_ptr<BackupContinuation> continuation;
+  if (options.archive) {
+    ASSIGN_OR_RETURN(continuation, open_continuation(source, backup, options));
+  }
+  const pb::BackupDescriptor& descriptor = continuation ? continuation->get_descriptor() : backup;
+  RETURN_IF_ERROR(mark_restore_begun(*target));
+  RETURN_IF_ERROR(continuation ? check_no_unclaimed_chunks(*target, descriptor)
+                               : check_no_other_chunks(*target, descriptor));
+  const auto check_target = [&] { return claim_target(*target, descriptor); };
   RETURN_IF_ERROR(check_target());
+  archive::Archive archive(target);
+  if (continuation) RETURN_IF_ERROR(continuation->copy_records(archive, check_target));
   std::vector objects(descriptor.objects().begin(), descriptor.objects().end());
-  RETURN_IF_ERROR(copy_objects(source, target, objects, {.check_target = check_target}));
-  return permit_start(target, descriptor, descriptor);
+  RETURN_IF_ERROR(copy_objects(source, *target, objects, {.check_target = check_target}));
+  RETURN_IF_ERROR(permit_start(*target, descriptor, descriptor));
+  options.on_ready(descriptor);
+  return descriptor;
 }
 
 // A restore from the object store of a lost cluster.
@@ -108,8 +179,7 @@ class StoreRestore {
     // The target stays free for another position.
     RETURN_IF_ERROR(check_builds_listed(objects));
     RETURN_IF_ERROR(mark_restore_begun(*target_));
-    ASSIGN_OR_RETURN(const auto origin, target_->read_marker(archive::kOriginMarkerKey));
-    if (!origin) RETURN_IF_ERROR(check_no_other_chunks(*target_, {}));
+    RETURN_IF_ERROR(check_no_unclaimed_chunks(*target_, {}));
     const auto check_target = [this] { return claim_target(*target_, descriptor_); };
     RETURN_IF_ERROR(check_target());
     RETURN_IF_ERROR(lost_->copy_checkpoint(*target_));
@@ -163,17 +233,11 @@ Result<pb::BackupDescriptor> resume_history_copy(const config::ClusterContext& c
   ASSIGN_OR_RETURN(const auto cluster_id, read_cluster_id(input));
   if (!cluster_id) return refusal;
   StoreRestore restore(cluster.store, input, *cluster_id);
-  RETURN_IF_ERROR(restore.select_state(options.max_position));
+  RETURN_IF_ERROR(restore.select_state(options.point.max_position));
   if (*origin != archive::format_origin(restore.get_descriptor())) return refusal;
   options.on_ready(restore.get_descriptor());
   RETURN_IF_ERROR(restore.copy_history());
   return restore.get_descriptor();
-}
-
-Status make_input_error(const Status& cause) {
-  return make_error(cause.code(),
-                    "cannot read the backup, and the cluster waits until a restore succeeds: {}",
-                    get_message(cause));
 }
 
 }  // namespace
@@ -189,35 +253,31 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   // A cluster that starts from here on waits, also while `input` is unavailable.
   const std::string run_key = archive::kRestoreRunKeyPrefix + generate_random_token(8);
   RETURN_IF_ERROR(target.put_object(run_key, ""));
-  Result<pb::BackupDescriptor> descriptor =
-      archive::read_descriptor(input, archive::kBackupDescriptorKey);
-  if (descriptor.ok()) {
-    if (options.max_position.value_or(descriptor->position()) != descriptor->position()) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "--to-position needs a cluster's store; this backup has only position={}",
-                        descriptor->position());
-    }
+  const Result<std::vector<std::string>> keys = list_descriptor_keys(input);
+  if (!keys.ok()) return make_input_error(keys.status());
+  if (!keys->empty()) {
+    ASSIGN_OR_RETURN(const pb::BackupDescriptor backup, select_backup(input, *keys, options));
     const Status model_status = config::check_embedding_model(
-        "backup", descriptor->embedding_model(), cluster.cluster.settings.embedding_model);
+        "backup", backup.embedding_model(), cluster.cluster.settings.embedding_model);
     if (!model_status.ok() && !options.allows_other_model) {
       RETURN_IF_ERROR(target.delete_object(run_key));
       return model_status;
     }
-    RETURN_IF_ERROR(copy_backup(target, input, *descriptor));
-    options.on_ready(*descriptor);
-    return descriptor;
+    return copy_backup(cluster.store, input, backup, options);
   }
-  if (!absl::IsNotFound(descriptor.status())) return make_input_error(descriptor.status());
   const Result<std::optional<std::string>> cluster_id = read_cluster_id(input);
   if (!cluster_id.ok()) return make_input_error(cluster_id.status());
   if (!*cluster_id) {
     RETURN_IF_ERROR(target.delete_object(run_key));
     return make_error(StatusCode::kNotFound,
-                      "the input is not a complete backup, nor a cluster's object store: {}",
-                      get_message(descriptor.status()));
+                      "the input is not a complete backup, nor a cluster's object store: url={}",
+                      input.get_url());
   }
+  if (options.archive)
+    return absl::InvalidArgumentError(
+        "--archive continues a backup, but the input is a cluster's store");
   StoreRestore restore(cluster.store, input, **cluster_id);
-  RETURN_IF_ERROR(restore.select_state(options.max_position));
+  RETURN_IF_ERROR(restore.select_state(options.point.max_position));
   ASSIGN_OR_RETURN(pb::BackupDescriptor copied, restore.copy_state());
   options.on_ready(copied);
   RETURN_IF_ERROR(restore.copy_history());

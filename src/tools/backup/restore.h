@@ -3,13 +3,15 @@
 #pragma once
 
 #include "cluster/config/node_context.h"
-#include "cluster/proto/log_storage.pb.h"
+#include "tools/backup/backup_continuation.h"
 
 namespace kestrel::backup {
 
 struct RestoreOptions {
-  // Only for a lost cluster's store. See LostStore::open.
-  std::optional<LogPosition> max_position = std::nullopt;
+  // Without `archive`, only a position: that of a backup, or any in a lost cluster's store.
+  RestorePoint point = {};
+  // If set, the store of the backup's cluster, whose later records are restored too.
+  std::shared_ptr<store::ObjectStore> archive = nullptr;
   // Runs once the cluster may start. The older records of a lost cluster are copied afterwards.
   std::function<void(const pb::BackupDescriptor&)> on_ready = [](const auto&) {};
   bool allows_other_model = false;  // See config::check_embedding_model.

@@ -63,7 +63,7 @@ TEST_F(StoreRestoreTest, StoreAcceptsOnlyOnePositionAlsoAfterItsStart) {
       restored.commit_write(make_delete_write(1));
     }
     EXPECT_OK(restore_backup(restored.context, *input));
-    EXPECT_EQ(restore_backup(restored.context, *input, {.max_position = 9}).status().code(),
+    EXPECT_EQ(restore_backup(restored.context, *input, {.point = {9}}).status().code(),
               StatusCode::kFailedPrecondition);
   }
 }

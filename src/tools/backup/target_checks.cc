@@ -1,7 +1,5 @@
 #include "tools/backup/target_checks.h"
 
-#include <set>
-
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/retention.h"
@@ -26,15 +24,20 @@ Status check_store_unused(store::ObjectStore& store) {
                              "restore needs a new store and empty data directories");
 }
 
-// An operator may have emptied the location while this run was stalled.
-Status check_objects_exist(store::ObjectStore& store, const pb::BackupDescriptor& descriptor) {
-  std::set<std::string> stored_keys;
+Result<ObjectSizes> list_object_sizes(store::ObjectStore& store) {
+  ObjectSizes sizes;
   for (const char* prefix : {manifest::kBuildKeyPrefix, archive::kChunkKeyPrefix}) {
     ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
-    for (const store::ObjectInfo& object : objects) stored_keys.insert(object.key);
+    for (const store::ObjectInfo& object : objects) sizes[object.key] = object.size_bytes;
   }
+  return sizes;
+}
+
+// An operator may have emptied the location while this run was stalled.
+Status check_objects_exist(store::ObjectStore& store, const pb::BackupDescriptor& descriptor) {
+  ASSIGN_OR_RETURN(const ObjectSizes sizes, list_object_sizes(store));
   for (const pb::ObjectReference& object : descriptor.objects()) {
-    if (stored_keys.contains(object.key())) continue;
+    if (sizes.contains(object.key())) continue;
     return make_error(StatusCode::kAborted, "key={} was deleted from url={} after it was copied",
                       object.key(), store.get_url());
   }

@@ -1,3 +1,5 @@
+#include <absl/time/time.h>
+
 #include "tools/admin/text_format.h"
 #include "tools/backup/backup.h"
 #include "tools/backup/restore.h"
@@ -6,11 +8,14 @@
 namespace kestrel::cli {
 namespace {
 
-struct BackupOptions {
+struct BackupCommandOptions {
   std::string config_path;
   store::StoreOptions location{.retry_timeout = store::kLongRetryTimeout};
-  std::optional<LogPosition> max_position;
-  bool allows_other_model = false;
+  backup::BackupOptions backup;
+  backup::RestoreOptions restore;
+  std::optional<std::string> max_time;
+  std::optional<std::string> archive_url;
+  std::optional<std::string> archive_credentials_file;
 };
 
 void print_descriptor(std::string_view past_tense_verb, const pb::BackupDescriptor& descriptor) {
@@ -20,11 +25,13 @@ void print_descriptor(std::string_view past_tense_verb, const pb::BackupDescript
              descriptor.cluster_id(), descriptor.position(), descriptor.objects_size(), size_bytes);
 }
 
-Status run_backup(const BackupOptions& options) {
+Status run_backup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
   ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
-  ASSIGN_OR_RETURN(const pb::BackupDescriptor descriptor, backup::create_backup(cluster, location));
-  print_descriptor("Backed up", descriptor);
+  ASSIGN_OR_RETURN(const auto result, backup::create_backup(cluster, location, options.backup));
+  print_descriptor("Backed up", result.descriptor);
+  if (options.backup.is_incremental)
+    fmt::print("Earlier backups share {} of those bytes.\n", result.shared_bytes);
   return {};
 }
 
@@ -39,17 +46,35 @@ void report_restored_state(const pb::BackupDescriptor& descriptor) {
     fmt::print(stderr, "The cluster may start now, while this command copies the older records.\n");
 }
 
-Status run_restore(const BackupOptions& options) {
-  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
-  ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
-  return backup::restore_backup(
-             cluster, *location,
-             {options.max_position, report_restored_state, options.allows_other_model})
-      .status();
+Result<TimeMs> parse_restore_time(const std::string& text) {
+  absl::Time time;
+  if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return absl::ToUnixMillis(time);
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "--to-time={} is not an RFC 3339 time with an offset, such as 2027-01-08T19:00:00Z", text);
 }
 
-std::shared_ptr<BackupOptions> add_backup_options(CLI::App& command, const char* location_option) {
-  auto options = std::make_shared<BackupOptions>();
+Status run_restore(const BackupCommandOptions& options) {
+  backup::RestoreOptions restore = options.restore;
+  restore.on_ready = report_restored_state;
+  if (options.max_time) {
+    ASSIGN_OR_RETURN(restore.point.max_time_ms, parse_restore_time(*options.max_time));
+  }
+  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
+  ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
+  if (options.archive_url) {
+    store::StoreOptions archive = options.location;
+    archive.url = *options.archive_url;
+    if (options.archive_credentials_file)
+      archive.credentials_file = *options.archive_credentials_file;
+    ASSIGN_OR_RETURN(restore.archive, store::open_object_store(archive));
+  }
+  return backup::restore_backup(cluster, *location, restore).status();
+}
+
+std::shared_ptr<BackupCommandOptions> add_backup_options(CLI::App& command,
+                                                         const char* location_option) {
+  auto options = std::make_shared<BackupCommandOptions>();
   store::StoreOptions& location = options->location;
   command.add_option("--config", options->config_path, "Cluster configuration file")->required();
   command.add_option(location_option, location.url, "The backup's directory or S3 URL")->required();
@@ -65,17 +90,33 @@ std::shared_ptr<BackupOptions> add_backup_options(CLI::App& command, const char*
 
 void add_backup_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("backup", "Back up a running cluster at one log position");
-  set_action(*command,
-             [options = add_backup_options(*command, "--output")] { return run_backup(*options); });
+  const auto options = add_backup_options(*command, "--output");
+  CLI::Option* incremental =
+      command->add_flag("--incremental", options->backup.is_incremental,
+                        "Add a backup that shares the objects of those in the output");
+  command->add_option("--keep", options->backup.keep_count, "Then delete all but this many backups")
+      ->check(CLI::Range(1, 1'000'000))
+      ->needs(incremental);
+  set_action(*command, [options] { return run_backup(*options); });
 }
 
 void add_restore_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "restore", "Load a backup or a lost cluster's store into a cluster before its first start");
   const auto options = add_backup_options(*command, "--input");
-  command->add_option("--to-position", options->max_position,
-                      "Give up the later records of a lost cluster's store");
-  command->add_flag("--allow-other-model", options->allows_other_model,
+  CLI::Option* archive = command->add_option(
+      "--archive", options->archive_url,
+      "The object store of the backup's cluster, whose later records are restored too");
+  command
+      ->add_option("--archive-credentials-file", options->archive_credentials_file,
+                   "Default: --credentials-file")
+      ->needs(archive);
+  CLI::Option* position = command->add_option("--to-position", options->restore.point.max_position,
+                                              "Restore no record after this position");
+  command->add_option("--to-time", options->max_time, "Restore no record after this RFC 3339 time")
+      ->needs(archive)
+      ->excludes(position);
+  command->add_flag("--allow-other-model", options->restore.allows_other_model,
                     "Accept a backup of a cluster with another embedding.model");
   set_action(*command, [options] { return run_restore(*options); });
 }

@@ -1,0 +1,110 @@
+#include "tools/backup/backup_continuation.h"
+
+#include "tools/backup/chunk_writer.h"
+
+namespace kestrel::backup {
+namespace {
+
+Status apply_manifest_record(const pb::Record& record, manifest::SharedManifest& current) {
+  if (!record.write().has_update_manifest()) return {};
+  ASSIGN_OR_RETURN(current, manifest::apply_update(current, record.write().update_manifest(),
+                                                   record.first_position()));
+  return check_feature_level(*current);
+}
+
+// What an import stages is discarded with its pending_import.
+pb::Manifest copy_changes_without_builds(const pb::Manifest& original, pb::Manifest restored) {
+  *restored.mutable_api_keys() = original.api_keys();
+  restored.set_feature_level(original.feature_level());
+  restored.set_last_id(original.last_id());
+  restored.clear_pending_import();
+  if (original.has_pending_import()) *restored.mutable_pending_import() = original.pending_import();
+  return restored;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackupContinuation>> BackupContinuation::open(
+    store::ObjectStore& backup_store, const pb::BackupDescriptor& backup,
+    std::shared_ptr<store::ObjectStore> cluster_store, RestorePoint point) {
+  ASSIGN_OR_RETURN(auto records, StoredRecords::open(std::move(cluster_store), point.max_position));
+  std::unique_ptr<BackupContinuation> continuation(
+      new BackupContinuation(backup, std::move(records)));
+  // The store may have been lost before it had the backup's last records.
+  if (continuation->records_->get_position() <= backup.position()) return continuation;
+  RETURN_IF_ERROR(continuation->read_backup_log(backup_store));
+  pb::BackupDescriptor& descriptor = continuation->descriptor_;
+  RETURN_IF_ERROR(continuation->visit_records(point.max_time_ms.value_or(INT64_MAX),
+                                              [&](const pb::Record& record) {
+                                                descriptor.set_position(record.last_position());
+                                                descriptor.set_time_ms(record.time_ms());
+                                                return Status();
+                                              }));
+  continuation->records_->truncate_history(descriptor.position());
+  return continuation;
+}
+
+Status BackupContinuation::read_backup_log(store::ObjectStore& backup_store) {
+  std::string last_record;
+  for (const pb::ObjectReference& object : descriptor_.objects()) {
+    if (!object.key().starts_with(archive::kChunkKeyPrefix)) continue;
+    ASSIGN_OR_RETURN(const pb::RecordList chunk,
+                     archive::read_referenced_chunk(backup_store, object));
+    for (const pb::Record& record : chunk.records()) {
+      RETURN_IF_ERROR(apply_manifest_record(record, backup_manifest_));
+      if (record.last_position() == backup_position_) last_record = record.SerializeAsString();
+    }
+  }
+  bool is_continued = false;
+  RETURN_IF_ERROR(records_->visit_records(
+      {backup_position_, backup_position_ - 1},
+      [&](const pb::Record& record) {
+        is_continued = record.SerializeAsString() == last_record;
+        return Status();
+      },
+      make_gap_error));
+  if (is_continued) return {};
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the archive's log has given up the backup's record at position={}; use an earlier backup",
+      backup_position_);
+}
+
+Status BackupContinuation::visit_records(TimeMs max_time_ms,
+                                         const RecordVisitor& visit_record) const {
+  manifest::SharedManifest original = backup_manifest_;
+  manifest::SharedManifest restored = backup_manifest_;
+  bool has_reached_time = false;
+  const auto rewrite_record = [&](pb::Record record) -> Status {
+    has_reached_time = record.time_ms() > max_time_ms;
+    if (has_reached_time) return absl::CancelledError("reached max_time_ms");
+    if (!record.write().has_update_manifest()) return visit_record(std::move(record));
+    RETURN_IF_ERROR(apply_manifest_record(record, original));
+    if (original->imported_through_position() != restored->imported_through_position() ||
+        record.last_position() > record.first_position()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the backup lacks the rows of the bulk import at position={}; use a later "
+                        "backup, or --to-position {}",
+                        record.first_position(), record.first_position() - 1);
+    }
+    *record.mutable_write()->mutable_update_manifest() =
+        manifest::make_update(*restored, copy_changes_without_builds(*original, *restored));
+    RETURN_IF_ERROR(apply_manifest_record(record, restored));
+    return visit_record(std::move(record));
+  };
+  const Status status =
+      records_->visit_records({records_->get_position(), backup_position_}, rewrite_record);
+  return has_reached_time ? Status() : status;
+}
+
+Status BackupContinuation::copy_records(archive::Archive& target,
+                                        const std::function<Status()>& check_target) const {
+  ChunkWriter writer([&](const pb::RecordList& chunk) {
+    RETURN_IF_ERROR(check_target());
+    return target.write_chunk(chunk).status();
+  });
+  RETURN_IF_ERROR(visit_records(INT64_MAX, std::bind_front(&ChunkWriter::add_record, &writer)));
+  return writer.finish_chunk();
+}
+
+}  // namespace kestrel::backup

@@ -1,0 +1,122 @@
+#include "tools/backup/backup_series.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/archive/archive.h"
+#include "cluster/archive/markers.h"
+#include "support/intercepted_store.h"
+#include "support/log_cluster.h"
+#include "support/status_assertions.h"
+#include "tools/backup/backup.h"
+
+namespace kestrel::backup {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class BackupSeriesTest : public testing::Test {
+ protected:
+  BackupSeriesTest() {
+    cluster.context.cluster.nodes.resize(1);
+    cluster.context.cluster.initial_log_members.resize(1);
+  }
+
+  void start_log() {
+    cluster.start_nodes({0});
+    cluster.commit_write(make_first_manifest_write());
+  }
+
+  Status add_backup(const std::shared_ptr<store::ObjectStore>& output, std::size_t keep_count = 0) {
+    return create_backup(cluster.context, output, {true, keep_count}).status();
+  }
+
+  // Stores a descriptor and its objects.
+  void put_backup(LogPosition position, const std::vector<std::string>& keys) {
+    pb::BackupDescriptor descriptor;
+    descriptor.set_position(position);
+    for (const std::string& key : keys) {
+      descriptor.add_objects()->set_key(key);
+      ASSERT_OK(location->put_object(key, "x"));
+    }
+    ASSERT_OK(archive::write_descriptor(*location, format_series_key(position), descriptor));
+  }
+
+  std::vector<std::string> list_keys(const char* prefix) {
+    std::vector<std::string> keys;
+    for (const auto objects = location->list_objects(prefix).value(); const auto& object : objects)
+      keys.push_back(object.key);
+    return keys;
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<store::ObjectStore> location =
+      *store::open_object_store({.url = directory.get_path()});
+  LogCluster cluster;
+};
+
+TEST_F(BackupSeriesTest, DeletionSparesKeptAndRunningBackups) {
+  put_backup(1, {"builds/1-old", "builds/2-shared"});
+  put_backup(2, {"builds/2-shared", "builds/3-kept"});
+  for (const char* key : {"builds/4-abandoned", "builds/5-pinned", "builds/7-later"})
+    ASSERT_OK(location->put_object(key, "x"));
+  ASSERT_OK(delete_old_backups(*location, 2, [&] {
+    // A run ends just before its pin would be read.
+    put_backup(3, {"builds/6-newest"});
+    pb::CheckpointNeeds needs;
+    needs.set_last_id(6);
+    needs.add_build_ids(5);
+    return needs;
+  }));
+  EXPECT_THAT(list_series_positions(*location).value(), ElementsAre(2, 3));
+  EXPECT_THAT(list_keys("builds/"),
+              ElementsAre("builds/2-shared", "builds/3-kept", "builds/5-pinned", "builds/6-newest",
+                          "builds/7-later"));
+}
+
+TEST_F(BackupSeriesTest, UnreadableKeptDescriptorPreventsEveryDeletion) {
+  put_backup(1, {"builds/0-old"});
+  ASSERT_OK(location->put_object(format_series_key(2), "corrupt"));
+  EXPECT_TRUE(
+      absl::IsDataLoss(delete_old_backups(*location, 1, [] { return pb::CheckpointNeeds(); })));
+  EXPECT_THAT(list_series_positions(*location).value(), ElementsAre(1, 2));
+  EXPECT_THAT(list_keys("builds/"), ElementsAre("builds/0-old"));
+}
+
+TEST_F(BackupSeriesTest, StalledRunSucceedsOnlyIfItsObjectsRemain) {
+  start_log();
+  for (const bool loses_object : {false, true}) {
+    const auto stalled = std::make_shared<InterceptedStore>(location, "log/backups/0", [&] {
+      const std::string key = list_keys(archive::kChunkKeyPrefix).back();
+      ASSERT_OK(add_backup(location, 1));
+      ASSERT_TRUE(!loses_object || location->delete_object(key).ok());
+    });
+    EXPECT_EQ(add_backup(stalled).ok(), !loses_object);
+    EXPECT_THAT(list_series_positions(*location).value(), testing::SizeIs(loses_object ? 1 : 2));
+    std::filesystem::remove_all(directory.get_path() / "log");
+  }
+}
+
+TEST_F(BackupSeriesTest, LogWithAnotherRecordAtTheLastBackupIsRefused) {
+  start_log();
+  ASSERT_OK(add_backup(location));
+  const std::string key = list_keys(kSeriesKeyPrefix).at(0);
+  pb::BackupDescriptor descriptor = archive::read_descriptor(*location, key).value();
+  pb::RecordList chunk = archive::read_referenced_chunk(*location, descriptor.objects(0)).value();
+  chunk.mutable_records()->rbegin()->set_term(1000);
+  *descriptor.mutable_objects(0) = archive::Archive(location).write_chunk(chunk).value();
+  ASSERT_OK(archive::write_descriptor(*location, key, descriptor));
+  EXPECT_THAT(get_message(add_backup(location)), HasSubstr("has given up the record"));
+}
+
+TEST_F(BackupSeriesTest, MissingSharedChunkAndAFullBackupAreRefused) {
+  start_log();
+  for (int count = 0; count < 2; ++count) ASSERT_OK(add_backup(location));
+  EXPECT_THAT(get_message(create_backup(cluster.context, location).status()),
+              HasSubstr("--incremental"));
+  ASSERT_OK(location->delete_object(list_keys(archive::kChunkKeyPrefix).at(0)));
+  EXPECT_THAT(get_message(add_backup(location)), HasSubstr("missing or truncated"));
+}
+
+}  // namespace
+}  // namespace kestrel::backup
