@@ -86,7 +86,8 @@ class HitCollector {
   float get_match_score() const {
     const auto hit =
         std::ranges::find_if(hits_, [](const Hit& other) { return other.score < kMinCopyScore; });
-    return hit == hits_.end() ? get_best_score() : std::max(min_best_score_, hit->score);
+    if (hit != hits_.end()) return std::max(min_best_score_, hit->score);
+    return min_best_score_ > -1 ? min_best_score_ : get_best_score();
   }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {

@@ -34,6 +34,7 @@ constexpr std::uint32_t kLimit = index::kCalibratedLimit;
 // A result that lacks over half of its hits is useless, so its misses count this many times.
 constexpr std::size_t kFailureWeight = 4;
 constexpr float kTieTolerance = 1e-5F;
+constexpr float kMaxClearShare = 0.8F;  // No CellCalibration::clear_match_share is higher.
 constexpr std::size_t kSampleCount = 500;
 // A build this large takes more samples, because its searches have less recall to spare.
 constexpr std::size_t kMinLargeRowCount = 2'000'000;
@@ -117,11 +118,17 @@ CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
   // A higher margin is assumed to miss no more.
   for (std::size_t step = 0; step < kMargins.size(); ++step) {
     const std::vector<index::Hit> hits = search_hits(Calibration::make_uniform(kMargins[step]));
-    const std::size_t found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
+    const float bound = exact.matcher.get_max_distance(hits.back().score);
+    std::size_t found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
       return hit.score >= expected.back().score - kTieTolerance;
     });
+    // Without a clear match, the search for the best one finds the rows above the first hit.
+    if (exact.matcher.get_max_distance(hits[0].score) > kMaxClearShare * bound) {
+      found_count += std::ranges::count_if(
+          expected, [&](const index::Hit& hit) { return hit.score > hits[0].score; });
+    }
     if (step == 0) {
-      sample.bound = exact.matcher.get_max_distance(hits.back().score);
+      sample.bound = bound;
       sample.nearest_distance = nearest_distance;
       sample.min_distance_count = distance_count;
     }
@@ -189,6 +196,11 @@ float select_margin(std::span<const CalibrationSample> samples, double deviation
   for (const CalibrationSample& sample : samples) max_miss_count += sample.max_miss_count;
   max_miss_count *= std::max(1.0 * kMinSampleCount / samples.size(), 1.0);
   max_miss_count += deviation_count * std::sqrt(kMissesPerMissingQuery * max_miss_count);
+  // A few misses that remain at the highest margin must not make every search pay for it.
+  double remaining_count = 0;
+  for (const CalibrationSample& sample : samples) remaining_count += sample.miss_counts.back();
+  if (remaining_count <= max_miss_count)
+    max_miss_count = std::max(max_miss_count, remaining_count + max_miss_count / 2);
   double previous_count = 0;
   for (std::size_t step = 0; step < kMargins.size(); ++step) {
     double miss_count = 0;

@@ -13,10 +13,11 @@ constexpr std::size_t kNodesPerCharge = 1024;
 
 }  // namespace
 
-CellScorer::CellScorer(RowMatcher& matcher, const cells::StopRule& rule, float max_first_score)
+CellScorer::CellScorer(RowMatcher& matcher, const cells::StopRule& rule,
+                       FirstScoreRange first_scores)
     : NodeScorer(rule),
       matcher_(matcher),
-      max_first_score_(max_first_score),
+      first_scores_(first_scores),
       layer_(matcher.get_data().get_bottom_layer()),
       queue_(matcher, prefetches_) {
   if (rule.last_hit && matcher.get_collector().get_max_per_merchant() > 0)
@@ -34,9 +35,9 @@ cells::CellQuery CellScorer::make_cell_query() const {
 }
 
 void CellScorer::update_balls() {
-  const float best_score =
-      std::max(std::min(matcher_.get_collector().get_best_score(), max_first_score_),
-               matcher_.get_score_bound());
+  const float best_score = std::max(
+      std::clamp(matcher_.get_collector().get_best_score(), first_scores_.min, first_scores_.max),
+      matcher_.get_score_bound());
   set_scores(graph::convert_to_cosine(matcher_.get_max_distance(best_score)),
              graph::convert_to_cosine(matcher_.get_distance_bound()));
 }

@@ -8,11 +8,16 @@
 
 namespace kestrel::hot {
 
+// The score of the first ball follows that of the best hit within this range.
+struct FirstScoreRange {
+  float min = -1;
+  float max = 1;
+};
+
 // Borrows its arguments. Not thread-safe.
 class CellScorer final : public cells::NodeScorer {
  public:
-  // The first ball shrinks as the hits improve, but not beyond `max_first_score`.
-  CellScorer(RowMatcher& matcher, const cells::StopRule& rule, float max_first_score = 1);
+  CellScorer(RowMatcher& matcher, const cells::StopRule& rule, FirstScoreRange first_scores = {});
 
   // Returns the matcher's query without a filter.
   cells::CellQuery make_cell_query() const;
@@ -39,7 +44,7 @@ class CellScorer final : public cells::NodeScorer {
   void update_balls();
 
   RowMatcher& matcher_;
-  const float max_first_score_;
+  const FirstScoreRange first_scores_;
   const graph::Layer& layer_;
   simd::PrefetchBatch prefetches_;
   CandidateQueue queue_;

@@ -25,10 +25,13 @@ constexpr WorkUnits kHiddenNodeWork = 1000;
 // Every scan of the cells first ranks the groups, and about this many cells.
 constexpr std::size_t kNearCellCount = 256;
 constexpr WorkUnits kRankedCenterCost = 12;
-// CellSearch::estimate_work leaves out the nodes.
-constexpr WorkUnits kCellWorkPerEstimatedWork = 2;
+constexpr WorkUnits kCellWorkPerSelectionWork = 4;
 // The owners of the slots are tested if at most this share of the rows have a visible merchant.
 constexpr double kMaxOwnerShare = 0.5;
+// Below this share of passing rows, the first ball is at most this multiple of the typical distance
+// of a nearest row.
+constexpr double kMaxSelectiveShare = 0.05;
+constexpr float kMatchDistanceFactor = 1.1F;
 // If the typical walk costs more than an exact scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
 // Under a merchant cap, every large cluster of one merchant interrupts a search. An exact scan
@@ -96,7 +99,9 @@ class IndexSearch {
   // The hash lookup guarantees that a row is found by its own vector, whatever the edges and cells
   // are and wherever the budget stops the search.
   void offer_own_vector() {
-    if (std::exchange(has_offered_own_vector_, true)) return;
+    if (!is_primary() || query_.goal == SearchGoal::kBestMatch ||
+        std::exchange(has_offered_own_vector_, true))
+      return;
     const auto id = data_.find_vector(simd::quantize_vector(encode_half_vector(query_.vector)));
     if (id) matcher_.offer_copies(*id, data_.get_vector_rows(*id));
   }
@@ -152,6 +157,7 @@ class IndexSearch {
     const bool is_calibrated = cells_ && hits_.get_max_per_merchant() == 0;
     GraphSearch search(matcher_, calibration_, walk_effort_,
                        is_calibrated ? cells_->calibration.clear_match_share : kMinClearMatchShare);
+    has_walked_ = true;
     offer_own_vector();
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit =
@@ -166,7 +172,8 @@ class IndexSearch {
                           "the buffers of concurrent searches exceed limit_bytes={}",
                           get_buffer_limit_bytes());
       }
-      if (!has_converged && matcher_.are_most_rows_hidden()) exact_scan_.select_merchants();
+      if ((!has_converged || search.needs_scan()) && matcher_.are_most_rows_hidden())
+        exact_scan_.select_merchants();
       const WorkUnits max_work = std::min(get_max_graph_work(), GraphSearch::get_max_work());
       // Without a bound, a converged search has run out of edges, and other rows may still pass.
       needs_scan = search.needs_scan() || (has_converged ? std::isinf(matcher_.get_score_bound())
@@ -192,7 +199,11 @@ class IndexSearch {
   // The calibrated scan for the best match, and for the other hits if they have a rule.
   Status scan_hits(cells::HitRule cells::CalibratedRules::*last_hit_rule) {
     const bool seeks_last_hit = last_hit_rule != nullptr;
-    if (seeks_last_hit) exact_scan_.select_merchants();
+    // A walk has counted the visible rows if they are few.
+    if (seeks_last_hit && cells_ && !has_walked_ &&
+        kCellWorkPerSelectionWork * exact_scan_.get_selection_work() < get_typical_cell_work()) {
+      exact_scan_.select_merchants();
+    }
     if (!may_scan_cells()) return scan_exactly();
     offer_own_vector();
     const cells::CalibratedRules& rules = cells_->calibration.rules;
@@ -206,10 +217,17 @@ class IndexSearch {
       rule.last_hit = scale_factors(rules.*last_hit_rule, query_.effort * widening_);
     const bool is_proof = rule.first_hit->near_factors == cells::kExactRule.near_factors;
     if (is_proof) matcher_.use_true_bounds();
-    // A match that the walk has missed may have further listings that are nearly as near.
     const float match_score = hits_.get_match_score();
-    ASSIGN_OR_RETURN(const bool has_scanned,
-                     scan_cells(rule, seeks_last_hit || std::isinf(match_score) ? 1 : match_score));
+    FirstScoreRange first_scores;
+    if (!seeks_last_hit) {
+      // A match that the walk has missed may have further listings that are nearly as near.
+      if (std::isfinite(match_score)) first_scores.max = std::max(match_score, -1.0F);
+    } else if (!is_proof && exact_scan_.get_passing_share() < kMaxSelectiveShare) {
+      // A filter moves the hits away, but not a match. The last ball covers the ordinary rows.
+      first_scores.min =
+          graph::convert_to_cosine(kMatchDistanceFactor * rule.first_hit->typical_distance);
+    }
+    ASSIGN_OR_RETURN(const bool has_scanned, scan_cells(rule, first_scores));
     if (!has_scanned) return scan_exactly();
     if (is_proof) return report_proof();
     target_.sufficient_best_score = seeks_last_hit ? hits_.get_match_score() : match_score;
@@ -231,8 +249,8 @@ class IndexSearch {
   }
 
   // Returns false if an exact scan is cheaper, which may show only after the nearest cells.
-  Result<bool> scan_cells(const cells::StopRule& rule, float max_first_score = 1) {
-    CellScorer scorer(matcher_, rule, max_first_score);
+  Result<bool> scan_cells(const cells::StopRule& rule, FirstScoreRange first_scores = {}) {
+    CellScorer scorer(matcher_, rule, first_scores);
     cells::CellQuery query = scorer.make_cell_query();
     CountedVector<std::uint8_t> visible_owners;
     if (tests_owners()) {
@@ -248,8 +266,7 @@ class IndexSearch {
     cells::CellSearch search(cells_->get_index(), query, scorer, counts);
     target_.base_distances = counts.base_distances;
     const auto is_cheaper = [&] {
-      return !exact_scan_.scans_rows() ||
-             kCellWorkPerEstimatedWork * search.estimate_work() < exact_scan_.get_work();
+      return !exact_scan_.scans_rows() || search.estimate_work() < exact_scan_.get_work();
     };
     const bool has_bound = std::isfinite(matcher_.get_score_bound());
     bool continues = !has_bound || is_cheaper();
@@ -287,6 +304,7 @@ class IndexSearch {
   Calibration calibration_;
   index::SearchTarget& target_;
   index::SearchStatistics& statistics_;
+  bool has_walked_ = false;
   bool has_offered_own_vector_ = false;
 };
 
