@@ -29,6 +29,7 @@ class MatchRoundTest : public testing::Test, public FakeSearchCluster {
     float max_finding_score = 1;
     bool is_release_0_4 = false;
     bool is_always_proved = false;
+    bool has_copy = false;
   };
 
   MatchRoundTest() : FakeSearchCluster(make_fake_manifest(kTierNodeCount)) {
@@ -49,6 +50,7 @@ class MatchRoundTest : public testing::Test, public FakeSearchCluster {
       image.set_position(id);
       image.set_score(score);
     };
+    if (tier_rows.has_copy) add_image(2000, 1);
     const bool is_exact =
         goal == pb::SEARCH_GOAL_EXACT_FIRST_HIT || goal == pb::SEARCH_GOAL_EXACT_HITS;
     response.add_base_distances(tier);
@@ -138,6 +140,14 @@ TEST_F(MatchRoundTest, NearMatchInEitherTierMakesItNeedless) {
     EXPECT_TRUE(result.coverage.is_full());
     EXPECT_EQ(result.statistics.attempt_count, 2);
   }
+}
+
+TEST_F(MatchRoundTest, CopyOfThePhotoDoesNotMakeItNeedless) {
+  rows[kHot].has_copy = true;
+  rows[kCold].match_score = 0.987F;
+  const ReadResult result = run_search();
+  EXPECT_EQ(result.images[0].score, 1);
+  EXPECT_EQ(result.images[1].image_id, get_match_id(kCold));
 }
 
 TEST_F(MatchRoundTest, FindsARowThatTiesWithTheBestHit) {

@@ -70,8 +70,8 @@ struct HitRoundsResult {
   enum class State : std::uint8_t { kRunning, kCovered, kIncomplete };
 
   State state = State::kCovered;
-  // The score that the match round must beat: of the best hit, or with Accuracy::kExact of the
-  // last.
+  // The score that the match round must beat: of the best hit other than a copy of the query's
+  // photo. An exact Accuracy takes that of the first hit, or of the last.
   float best_score = -HUGE_VALF;
   bool needs_match_round = false;  // From this best_score, and so possibly from a higher one.
   bool is_truncated = false;       // They exceeded their allowance, and found no idle capacity.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/manifest/time_bounds.h"
+#include "index/common/hit_collector.h"
 #include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/image_merge.h"
 #include "roles/gateway/query/read_messages.h"
@@ -292,10 +293,16 @@ void TierRead::finish_hit_rounds(Clock::time_point now) {
 
 float TierRead::find_score_to_beat() const {
   if (hits_.images.empty()) return -HUGE_VALF;
-  if (spec_.accuracy != Accuracy::kExact) return hits_.images.front().score;
-  // Under a merchant cap, the other tier's hits can displace these.
+  if (spec_.accuracy == Accuracy::kExactFirstHit) return hits_.images.front().score;
+  if (spec_.accuracy == Accuracy::kCalibrated) {
+    // See index::HitCollector::get_match_score.
+    const auto hit = std::ranges::find_if(
+        hits_.images, [](const Image& image) { return image.score < index::kMinCopyScore; });
+    if (hit != hits_.images.end()) return hit->score;
+  }
+  // Under a merchant cap, the other tier's hits can displace the last of these.
   const pb::SearchOperation& search = spec_.request.search();
-  if (search.max_per_merchant() > 0) return -HUGE_VALF;
+  if (spec_.accuracy == Accuracy::kExact && search.max_per_merchant() > 0) return -HUGE_VALF;
   return find_score_bound(search, hits_.images).value_or(-HUGE_VALF);
 }
 
