@@ -269,6 +269,28 @@ TEST_F(MatchRoundTest, OnlyALargeTierFollowsTheCalibratedRatio) {
   EXPECT_THAT(list_partitions(kLargeRowCount, 0.6F), ElementsAre(0, kNeighborIndex));
 }
 
+TEST_F(MatchRoundTest, ClearMatchInALargeTierSettlesThePartitionsThatTheHitsDidNotNeed) {
+  const auto list_partitions = [&](std::uint64_t row_count, float own_score, float best_score) {
+    pb::Manifest manifest = make_fake_manifest(kTierNodeCount);
+    manifest.mutable_hot()->mutable_partitions(0)->mutable_segments(0)->set_row_count(row_count);
+    set_manifest(manifest);
+    rows[kHot].sufficient_best_score = own_score;
+    rows[kCold].hit_score = best_score;
+    run_search();
+    return list_match_partitions(kHot);
+  };
+  constexpr std::uint64_t kLargeRowCount = kMaxExactlyRoutedRowCount + 1;
+  // The last hot hit is 0.2 from the query, and the two best hits are 0.15 and 0.17.
+  EXPECT_THAT(list_partitions(kLargeRowCount, 0.98F, 0.9888F), IsEmpty());
+  EXPECT_THAT(list_partitions(kLargeRowCount, 0.98F, 0.9855F), ElementsAre(kNeighborIndex));
+  EXPECT_THAT(list_partitions(kLargeRowCount, 0.99F, 0.9888F), ElementsAre(0, kNeighborIndex));
+  EXPECT_THAT(list_partitions(kLargeRowCount, -HUGE_VALF, 0.9888F), ElementsAre(kNeighborIndex));
+  EXPECT_THAT(list_partitions(kMaxExactlyRoutedRowCount, 0.98F, 0.9888F),
+              ElementsAre(kNeighborIndex));
+  spec.accuracy = Accuracy::kExactFirstHit;
+  EXPECT_THAT(list_partitions(kLargeRowCount, 0.98F, 0.9888F), ElementsAre(0, kNeighborIndex));
+}
+
 TEST_F(MatchRoundTest, HasItsOwnAllowanceUnlessTheOtherTierWasTruncated) {
   const auto sum_allowances = [&](Tier tier) {
     std::uint64_t sum = 0;

@@ -17,6 +17,10 @@ constexpr float kImprobableDistanceShare = 1.35F;
 // about a fiftieth of the allowance.
 constexpr double kAllowancePerRootRow = 4000;
 
+// A clear match is within this share of the last hit's distance, even if its partition needs no
+// match round for another reason.
+constexpr float kMaxClearMatchShare = 0.8F;
+
 float compute_route_widening(const pb::SearchOperation& search) {
   // The rows of a merchant or of a time range may all lie far beyond one boundary.
   if (!search.merchant_ids().empty() || search.has_min_uploaded_at_ms() ||
@@ -62,14 +66,22 @@ std::size_t count_hit_partitions(const routing::Route& route, std::optional<floa
   return score_bound ? route.get_widened_count(*score_bound) : route.partitions.size();
 }
 
-RouteIndexes select_match_partitions(const routing::Route& route,
-                                     std::span<const float> sufficient_best_scores,
+float find_clear_match_score(const Topology::Layout& layout, float own_score,
+                             std::optional<float> score_bound) {
+  // An exact scan has no calibration.
+  if (layout.row_count <= kMaxExactlyRoutedRowCount || std::isinf(own_score) || !score_bound)
+    return HUGE_VALF;
+  return std::max(own_score, routing::convert_to_score(kMaxClearMatchShare *
+                                                       routing::convert_to_distance(*score_bound)));
+}
+
+RouteIndexes select_match_partitions(const routing::Route& route, const SufficientScores& scores,
                                      float best_score, std::optional<float> min_score) {
   const float distance = routing::convert_to_distance(std::max(best_score, min_score.value_or(-1)));
   RouteIndexes indexes;
   for (std::size_t index = 0; index < route.partitions.size(); ++index) {
     const bool is_settled =
-        index < sufficient_best_scores.size() && best_score >= sufficient_best_scores[index];
+        best_score >= (index < scores.by_index.size() ? scores.by_index[index] : scores.unsearched);
     if (!is_settled && distance >= route.partitions[index].min_match_distance)
       indexes.push_back(index);
   }

@@ -55,11 +55,21 @@ std::size_t count_hit_partitions(const routing::Route& route, std::optional<floa
 
 using RouteIndexes = absl::InlinedVector<std::uint32_t, 8>;  // Into Route::partitions, ascending.
 
+// The best scores from which partitions need no match round: see index::SearchTarget.
+struct SufficientScores {
+  absl::InlinedVector<float, 16> by_index;  // Parallel to a prefix of the route.
+  float unsearched = HUGE_VALF;             // For the partitions beyond it.
+};
+
+// Returns the score from which a best hit is a clear match, so that the match round leaves out the
+// partitions that the hit rounds did not need. The own partition, which reported `own_score`, has
+// calibrated how rarely a better row lies apart from such a hit. `score_bound` is the last hit's.
+float find_clear_match_score(const Topology::Layout& layout, float own_score,
+                             std::optional<float> score_bound);
+
 // Returns the partitions that a match round from `best_score` asks. A higher best_score never adds
-// one. `sufficient_best_scores` is parallel to a prefix of the route, and has what the hit rounds
-// reported (see index::SearchTarget), or infinity for a partition that they did not search.
-RouteIndexes select_match_partitions(const routing::Route& route,
-                                     std::span<const float> sufficient_best_scores,
+// one.
+RouteIndexes select_match_partitions(const routing::Route& route, const SufficientScores& scores,
                                      float best_score, std::optional<float> min_score);
 
 // Whether `proved_indexes` include every partition that can hold a row with at least `score`.

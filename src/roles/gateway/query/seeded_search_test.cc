@@ -213,7 +213,7 @@ TEST_F(SeededSearchTest, HiddenNeighborsWidenTheRouteAndReopenPrunedPartitions) 
   spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
   edit_tier(kHot, [](auto& node) { node.best_score = 0.98F; });  // The last hit is 0.24 away.
   get_node(kHot, 0).is_down = true;                              // Node 1 has both partitions.
-  get_node(kHot, 1).match_score = 0.999F;
+  get_node(kHot, 1).match_score = 0.997F;
   advance_time(2s);
   for (const auto& [score, partition_count] : {std::pair(0.975F, 1), {0.995F, 2}}) {
     get_node(kHot, 1).hidden_score = score;
@@ -240,7 +240,7 @@ TEST_F(SeededSearchTest, RouteIncludesEveryPartitionThatCanHoldTheBestMatch) {
 }
 
 TEST_F(SeededSearchTest, EffortAndTimeRangesWidenTheRoute) {
-  edit_tier(kHot, [](auto& node) { node = {.best_score = 0.98F, .match_score = 0.999F}; });
+  edit_tier(kHot, [](auto& node) { node = {.best_score = 0.98F, .match_score = 0.997F}; });
   const auto count_partitions = [&](const std::function<void(pb::SearchOperation&)>& configure) {
     ReadSpec spec = make_search(TierSelection::kHotOnly);
     const Vector vector = {0.8F, 0.6F};

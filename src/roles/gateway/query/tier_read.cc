@@ -280,15 +280,29 @@ void TierRead::finish_hit_rounds(Clock::time_point now) {
   first_round_deadline_ = Deadline::max();
   if (!spec_.request.has_search()) return;
   hit_rounds_.best_score = find_score_to_beat();
-  for (const Target& target : coverage_.targets) {
-    const bool is_settled = target.is_proved && spec_.accuracy != Accuracy::kExact;
-    sufficient_best_scores_.push_back(is_settled ? -HUGE_VALF
-                                      : spec_.accuracy == Accuracy::kCalibrated
-                                          ? target.sufficient_best_score
-                                          : HUGE_VALF);
-  }
+  sufficient_scores_ = collect_sufficient_scores();
   hit_rounds_.needs_match_round = !select_match_targets(hit_rounds_.best_score).empty();
   match_wait_deadline_ = now + (cutoff_ - now) / 2;
+}
+
+SufficientScores TierRead::collect_sufficient_scores() const {
+  SufficientScores scores;
+  const pb::SearchOperation& search = spec_.request.search();
+  const bool is_calibrated = spec_.accuracy == Accuracy::kCalibrated;
+  // Under a merchant cap, a clear first hit says nothing of the other merchants' best matches.
+  if (is_calibrated && search.max_per_merchant() == 0 && !coverage_.targets.empty()) {
+    scores.unsearched =
+        find_clear_match_score(topology_.layouts[tier_], coverage_.targets[0].sufficient_best_score,
+                               find_score_bound(search, hits_.images));
+  }
+  for (const Target& target : coverage_.targets) {
+    float score = scores.unsearched;
+    if (is_calibrated && target.is_complete && !target.is_pruned)
+      score = target.sufficient_best_score;
+    if (target.is_proved && spec_.accuracy != Accuracy::kExact) score = -HUGE_VALF;
+    scores.by_index.push_back(score);
+  }
+  return scores;
 }
 
 float TierRead::find_score_to_beat() const {
@@ -308,7 +322,7 @@ float TierRead::find_score_to_beat() const {
 
 RouteIndexes TierRead::select_match_targets(float best_score) const {
   return select_match_partitions(
-      route_, sufficient_best_scores_, best_score,
+      route_, sufficient_scores_, best_score,
       spec_.accuracy == Accuracy::kExact ? find_bound() : spec_.min_score);
 }
 
@@ -330,7 +344,7 @@ void TierRead::start_match_round(float best_score, std::uint64_t allowance, Cloc
   coverage_.needed_begin = coverage_.targets.size();
   for (const std::uint32_t index : select_match_targets(best_score)) {
     const bool is_counted =
-        index < sufficient_best_scores_.size() && coverage_.targets[index].is_counted;
+        index < sufficient_scores_.by_index.size() && coverage_.targets[index].is_counted;
     add_target(index).is_counted = is_counted;
   }
   coverage_.needed_end = coverage_.targets.size();
@@ -366,7 +380,8 @@ bool TierRead::is_best_score_proved(float best_score) const {
   RouteIndexes proved_indexes;
   for (std::size_t index = 0; index < coverage_.targets.size(); ++index) {
     const Target& target = coverage_.targets[index];
-    if (target.is_proved && (index < sufficient_best_scores_.size() || coverage_.is_needed(index)))
+    if (target.is_proved &&
+        (index < sufficient_scores_.by_index.size() || coverage_.is_needed(index)))
       proved_indexes.push_back(target.route_index);
   }
   std::ranges::sort(proved_indexes);

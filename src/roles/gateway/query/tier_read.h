@@ -76,6 +76,7 @@ class TierRead {
   // Starts the next hit round, if it is due and needed.
   void continue_hit_rounds(Clock::time_point now);
   void finish_hit_rounds(Clock::time_point now);
+  SufficientScores collect_sufficient_scores() const;
   // Returns the HitRoundsResult::best_score of this tier.
   float find_score_to_beat() const;
   RouteIndexes select_match_targets(float best_score) const;
@@ -113,7 +114,7 @@ class TierRead {
   bool is_closed_ = false;  // By the cutoff or shed_read().
 
   HitRoundsResult hit_rounds_{.state = HitRoundsResult::State::kRunning};
-  absl::InlinedVector<float, 16> sufficient_best_scores_;  // See select_match_partitions.
+  SufficientScores sufficient_scores_;  // by_index has the targets of the hit rounds.
   MatchPhase match_phase_ = MatchPhase::kNotStarted;
   Deadline match_wait_deadline_ = Deadline::max();  // The other tier is late from then on.
   std::optional<float> match_best_score_;           // Of the latest match round.
