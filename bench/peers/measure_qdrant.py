@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import qdrant_edge as qdrant
+import qdrant_edge as qdrant  # type: ignore[import-not-found]
 from numpy.typing import NDArray
 
 from peers.workload import RESULT_LIMIT, Workload
