@@ -31,3 +31,6 @@ Leaving the kernels uninstrumented was not tried, for the same reason as clang's
   `-fno-sanitize-link-c++-runtime`, so the preset links with the C driver.
 - Clang 14 does not define `__SANITIZE_ADDRESS__`. The two uses now go through the macros of ASan's and Abseil's headers.
 - Clang 14 cannot compile libstdc++ 12's `std::views::join`, or algorithms that return a `subrange`.
+- One run reported a race on an io_uring completion queue, between two calibration threads with a ring each. liburing's raw `munmap` is
+  invisible to TSan, and the second ring had the first one's address. Accesses in liburing's inline functions are now suppressed. The kernel
+  still refuses a ring's use by a second thread (`IORING_SETUP_SINGLE_ISSUER`).
