@@ -75,7 +75,9 @@ void MerchantIndex::add_version(LogPosition position, SharedMerchantValues value
         word_count_ = std::max<std::size_t>(word_count_, ordinal / 64 + 1);
         if (previous) toggle_values(ordinal, *previous);
         toggle_values(ordinal, *new_entry->change);
-        if (values_) changes_.push_back({position, ordinal, previous});
+        if (values_)
+          change_bytes_ +=
+              changes_.emplace_back(Change{position, ordinal, previous}).estimate_bytes();
       });
   if (!values_) {
     const std::lock_guard lock(mutex_);
@@ -86,8 +88,21 @@ void MerchantIndex::add_version(LogPosition position, SharedMerchantValues value
 
 void MerchantIndex::expire_versions(LogPosition oldest_position) {
   const std::lock_guard lock(mutex_);
-  for (; !changes_.empty() && changes_.front().position <= oldest_position; changes_.pop_front())
+  for (; !changes_.empty() && changes_.front().position <= oldest_position; changes_.pop_front()) {
     oldest_position_ = changes_.front().position;
+    change_bytes_ -= changes_.front().estimate_bytes();
+  }
+}
+
+LogPosition MerchantIndex::find_expiry_position(std::uint64_t max_bytes) const {
+  const std::shared_lock lock(mutex_);
+  LogPosition position = 0;
+  auto change = changes_.begin();
+  for (std::uint64_t byte_count = change_bytes_; byte_count > max_bytes; ++change) {
+    position = change->position;
+    byte_count -= change->estimate_bytes();
+  }
+  return position;
 }
 
 void MerchantIndex::toggle_values(MerchantOrdinal ordinal, const pb::AttributeChange& change) {

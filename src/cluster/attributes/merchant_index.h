@@ -11,7 +11,7 @@ namespace kestrel::attributes {
 
 // Evaluates a filter for all merchants at any recent log position. It holds the newest values as
 // columns by merchant ordinal, and the values that recent changes have replaced. One thread at a
-// time calls the non-const methods, and any thread the const one.
+// time calls the non-const methods, and any thread the const ones.
 class MerchantIndex {
  public:
   // Records that `values` hold from `position` on. Positions must not decrease. Does nothing if
@@ -19,6 +19,9 @@ class MerchantIndex {
   void add_version(LogPosition position, SharedMerchantValues values);
   // Drops the changes that only positions before `oldest_position` need.
   void expire_versions(LogPosition oldest_position);
+  // Returns the argument of expire_versions after which the history fits in `max_bytes`, or 0 if it
+  // fits already.
+  LogPosition find_expiry_position(std::uint64_t max_bytes) const;
 
   // Removes the merchants that fail `filter` at `read_position`, or all if that precedes the
   // history. The caller must know that every record up to `read_position` has been added.
@@ -38,6 +41,10 @@ class MerchantIndex {
     LogPosition position;
     MerchantOrdinal ordinal;
     std::shared_ptr<const pb::AttributeChange> previous;  // Null for a merchant's first change.
+
+    std::uint64_t estimate_bytes() const {
+      return sizeof(Change) + estimate_entry_bytes(previous.get());
+    }
   };
 
   // The next three methods require the lock. This one adds the values if they are absent.
@@ -52,6 +59,7 @@ class MerchantIndex {
   std::size_t word_count_ = 0;  // Covers every ordinal in columns_ and changes_.
   std::array<Column, kMaxAttributeCount> columns_;
   std::deque<Change> changes_;
+  std::uint64_t change_bytes_ = 0;
 };
 
 }  // namespace kestrel::attributes

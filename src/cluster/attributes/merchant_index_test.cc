@@ -129,7 +129,11 @@ TEST_F(MerchantIndexTest, ReadIsStableDuringLaterChangesAndEmptyOnceExpired) {
   });
   for (int read = 0; read < 200; ++read) EXPECT_EQ(count_merchants(), 1);
   writer.join();
-  index.expire_versions(2);
+  EXPECT_EQ(index.find_expiry_position(1 << 20), 0);
+  const LogPosition expiry_position = index.find_expiry_position(1000);
+  EXPECT_THAT(expiry_position, testing::AllOf(testing::Gt(150), testing::Lt(199)));
+  index.expire_versions(expiry_position);
+  EXPECT_EQ(index.find_expiry_position(1000), 0);
   EXPECT_EQ(count_merchants(), 0);
 }
 

@@ -7,10 +7,6 @@ namespace {
 
 constexpr std::size_t kMerchantsPerPage = 4000;
 
-std::uint64_t estimate_entry_bytes(const pb::AttributeChange* change) {
-  return change == nullptr ? 0 : 160 + 96 * std::uint64_t(change->values_size());
-}
-
 void add_change(const pb::AttributeChange& change, bool is_imported, pb::AttributeChange& sum) {
   if (change.has_version()) sum.set_version(std::max(sum.version(), change.version()));
   for (const pb::AttributeValue& value : change.values()) {

@@ -11,6 +11,11 @@ namespace kestrel::attributes {
 // 32 attributes each, or a million with one.
 inline constexpr std::uint64_t kMaxMerchantValueBytes = 256 << 20;
 
+// The log rejects a write by this estimate, so it must not change between releases.
+inline std::uint64_t estimate_entry_bytes(const pb::AttributeChange* change) {
+  return change == nullptr ? 0 : 160 + 96 * std::uint64_t(change->values_size());
+}
+
 // Immutable, so any thread reads it without locks. Versions share what did not change.
 class MerchantValues {
  public:
@@ -32,7 +37,6 @@ class MerchantValues {
   // Returns null for a merchant without changes. The result lives as long as this object.
   const pb::AttributeChange* find_merchant(MerchantId merchant_id) const;
   const EntrySet& get_entries() const { return entries_; }
-  // The log rejects a write by it, so it must not change between releases.
   std::uint64_t estimate_memory_bytes() const { return memory_bytes_; }
 
   // Appends a bounded number of merchants from index `cursor` on, and returns the next cursor, or 0

@@ -73,8 +73,10 @@ void SegmentTable::bootstrap(const log_client::LogState& state) {
 
 bool SegmentTable::add_record(const pb::Record& record, const log_client::LogState& state) {
   // History that would exceed its memory expires early, and the reads that need it fail.
-  if (const LogPosition position = filter_resolver_.find_expiry_position(
-          state.rules.get(), options_.memory_limit_bytes / kRuleHistoryDivisor)) {
+  const std::uint64_t max_history_bytes = options_.memory_limit_bytes / kRuleHistoryDivisor;
+  if (const LogPosition position =
+          std::max(filter_resolver_.find_expiry_position(state.rules.get(), max_history_bytes),
+                   merchant_index_.find_expiry_position(max_history_bytes))) {
     apply_pending_batch();
     const MutexLock lock(writer_mutex_);
     expire_before(position);
