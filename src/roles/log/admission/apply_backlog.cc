@@ -113,6 +113,12 @@ bool ApplyBacklog::has_capacity(Priority priority, bool is_upload, Clock::time_p
   return !has_full_segment(is_counted, is_full);
 }
 
+bool ApplyBacklog::has_applied_work(std::uint64_t total_work, Clock::time_point now) const {
+  return !has_full_segment(
+      [&](const Node& node) { return now - node.reports.back().time <= kSilenceTimeout; },
+      [&](const Node& node) { return node.reports.back().work < total_work; });
+}
+
 bool ApplyBacklog::has_history_capacity(std::uint64_t total_work, Clock::time_point now) const {
   return !has_full_segment(
       [&](const Node& node) { return now - node.reports.back().time <= kSilenceTimeout; },

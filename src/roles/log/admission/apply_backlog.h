@@ -42,6 +42,8 @@ class ApplyBacklog {
   // unlinked rows and backlog together are below kMaxUnlinkedRowCount. For Priority::kLow, every
   // gateway must pass.
   bool has_capacity(Priority priority, bool is_upload, Clock::time_point now) const;
+  // Whether each segment has a node that has applied `total_work`, or only silent ones.
+  bool has_applied_work(std::uint64_t total_work, Clock::time_point now) const;
   // Requires that `total_work`, a result of record_admission, is applied, and that fewer than
   // kMaxRetainedRowChangeCount row changes are retained.
   bool has_history_capacity(std::uint64_t total_work, Clock::time_point now) const;

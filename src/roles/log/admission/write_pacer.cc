@@ -74,9 +74,14 @@ WriteCost estimate_write_cost(const pb::Write& write) {
   WriteCost cost{.work = std::min(work, ApplyBacklog::kMinWindow),
                  .priority = work <= kMaxSmallWriteWork ? Priority::kHigh : Priority::kMedium,
                  .is_upload = write.has_upload_images()};
-  if (cost.is_upload || write.has_change_product_attributes() ||
-      (write.has_change_merchant_attributes() && work > kMaxSmallWriteWork)) {
+  if (cost.is_upload || (write.has_change_merchant_attributes() && work > kMaxSmallWriteWork)) {
     cost.priority = Priority::kLow;
+  } else if (write.has_change_product_attributes()) {
+    cost.priority = Priority::kLow;
+    auto product_ids = std::make_shared<std::vector<ProductId>>();
+    for (const pb::AttributeChange& change : write.change_product_attributes().changes())
+      product_ids->push_back(change.id());
+    cost.changed_product_ids = std::move(product_ids);
   } else if (write.has_relist_products()) {
     if (work > kMaxSmallWriteWork) cost.priority = Priority::kLow;
     cost.relisted_products = std::make_shared<pb::IdList>(write.relist_products());
@@ -128,6 +133,11 @@ bool WritePacer::has_capacity(const WriteCost& cost, Priority priority,
 
 std::optional<std::uint64_t> WritePacer::check_toggle(const WriteCost& cost,
                                                       Clock::time_point now) {
+  if (cost.changed_product_ids) {
+    const std::uint64_t awaited_work = changes_.find_awaited_work(*cost.changed_product_ids);
+    return backlog_.has_applied_work(awaited_work, now) ? std::nullopt
+                                                        : std::optional(awaited_work);
+  }
   if (!cost.relisted_products) return std::nullopt;
   const auto awaited_work = toggles_.find_awaited_work(*cost.relisted_products, now);
   return awaited_work && backlog_.has_history_capacity(*awaited_work, now) ? std::nullopt
@@ -138,6 +148,7 @@ void WritePacer::record_admission(const WriteCost& cost) {
   const std::uint64_t total_work = backlog_.record_admission(cost.work);
   rule_backlog_.record_admission(std::min(cost.rule_work, ApplyBacklog::kMinWindow));
   if (cost.relisted_products) toggles_.record_relisting(*cost.relisted_products, total_work);
+  if (cost.changed_product_ids) changes_.record_write(*cost.changed_product_ids, total_work);
   if (cost.delisted_products) toggles_.record_delisting(*cost.delisted_products);
 }
 

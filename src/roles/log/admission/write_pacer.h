@@ -7,6 +7,7 @@
 
 #include "cluster/proto/record.pb.h"
 #include "roles/log/admission/apply_backlog.h"
+#include "roles/log/admission/change_tracker.h"
 #include "roles/log/admission/toggle_tracker.h"
 
 namespace kestrel::log {
@@ -24,6 +25,8 @@ struct WriteCost {
   // Their cost in rows is unknown until nodes apply them. See ToggleTracker.
   std::shared_ptr<const pb::IdList> relisted_products = nullptr;
   std::shared_ptr<const pb::IdList> delisted_products = nullptr;
+  std::shared_ptr<const std::vector<ProductId>> changed_product_ids =
+      nullptr;  // See ChangeTracker.
 };
 
 WriteCost estimate_write_cost(const pb::Write& write);
@@ -67,7 +70,8 @@ class WritePacer {
   Priority get_priority(const WriteCost& cost, Clock::duration wait_duration,
                         Clock::time_point now) const;
   bool has_capacity(const WriteCost& cost, Priority priority, Clock::time_point now) const;
-  // Returns the awaited work if the write is a toggle that must wait.
+  // Returns the awaited work if the write is a toggle, or a repeated change of attributes, that
+  // must wait.
   std::optional<std::uint64_t> check_toggle(const WriteCost& cost, Clock::time_point now);
   void record_admission(const WriteCost& cost);
 
@@ -75,6 +79,7 @@ class WritePacer {
   ApplyBacklog backlog_;
   ApplyBacklog rule_backlog_;
   ToggleTracker toggles_;
+  ChangeTracker changes_;
   std::multimap<std::uint64_t, WaitingWrite> waiting_writes_;  // By size.
   // Until then, small relistings have low priority, because a larger removal found no capacity.
   Deadline relistings_yield_until_;

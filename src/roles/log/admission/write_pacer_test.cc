@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/attribute_writes.h"
 #include "support/log_writes.h"
 
 namespace kestrel::log {
@@ -281,6 +282,27 @@ TEST_F(WritePacerTest, TogglesOfDifferentProductsDoNotWaitForEachOther) {
     for (const bool is_listed : {true, false, true})
       ASSERT_TRUE(try_listing_write(product_id, is_listed)) << product_id;
   }
+}
+
+TEST_F(WritePacerTest, RepeatedChangesOfAProductWaitForEarlierOnesAndDelayNoOtherWrite) {
+  const auto make_cost = [](ProductId id) {
+    const pb::AttributeChange change = attributes::make_attribute_change(id, {});
+    return estimate_write_cost(
+        attributes::make_attribute_write(pb::ATTRIBUTE_TARGET_PRODUCT, {change, change}));
+  };
+  nodes_ = {{"hot", 1'000'000}, {"cold", 0}};
+  clients_ = {{make_cost(1)}, {estimate_write_cost(make_listing_write(1, false))}};
+  run_clients(6s);
+  EXPECT_EQ(clients_[0].admitted_count, 2 * ChangeTracker::kRunLength);
+  EXPECT_EQ(clients_[1].admitted_count, 6s / kStep);
+  clients_.push_back({make_cost(2)});
+  run_clients(1s);
+  // Behind a waiting write, each is admitted one step after its submission.
+  EXPECT_EQ(clients_[2].admitted_count, 1s / kStep - 1);
+  nodes_[1].work_per_s = 1'000'000;
+  run_clients(4s);
+  EXPECT_GE(clients_[2].admitted_count, 5s / kStep - 1);
+  EXPECT_GT(clients_[0].admitted_count, 2 * ChangeTracker::kRunLength + 350);
 }
 
 TEST_F(WritePacerTest, OverloadAdmitsWritesBeforeAShortClientTimeout) {

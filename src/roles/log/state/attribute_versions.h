@@ -11,7 +11,7 @@
 
 namespace kestrel::log {
 
-// About 25 million changes of one attribute.
+// About 26 million changes of one attribute.
 inline constexpr std::size_t kMaxAttributeVersionBytes = 1 << 30;
 
 // Holds each product's highest version, and the last value of each attribute that a versioned

@@ -1,0 +1,81 @@
+# Attributes: the schema, merchants' values and versions
+
+Filtering in the client filled none of 100 pages at a selectivity of 0.8%, so searches need filters on
+values that change 5,000 times a second. This entry covers the log and the gateway. Figures are measured
+on 6 cores of a busy 32-vCPU AMD EPYC virtual machine.
+
+## Names or indexes
+
+| Option | For | Against |
+|---|---|---|
+| Records hold names and tags as text | No agreement on numbers | Every record, row file and hit repeats the names, and every segment needs a dictionary |
+| A manifest update registers tags before the write | The manifest is everywhere already | Not atomic: a write that then gets 409 has used up tags. A key with the scope `write` would edit the manifest |
+| The log numbers the tags | No retries | Each record differs from its command, and the index must store how |
+| **The gateway numbers new tags, and the log checks the numbers** | Atomic. Nodes and builders need no schema | Writers that add different tags at once conflict, and the gateway encodes the request again |
+
+A conflict means that another write has added a tag, which happens at most 256 times for an attribute.
+In the worst case, 256 writes each add another tag:
+
+| Concurrent writers | Total | Slowest write | Result |
+|---|---|---|---|
+| 8 | 1.7 s | 0.4 s | All 200 |
+| 64 | 2.9 s | 2.5 s | All 200 |
+| 256 | 5.2 s | 5.0 s | 6 get a retryable 503 |
+
+Numbering in the log would remove those 503s, if anyone meets them.
+
+A gateway's schema can be behind in two ways. For an undeclared name, it confirms the commit position,
+waits for it and parses again, so a declaration holds everywhere once it has replied. Waiting for all
+gateways in the declaration would stall on a dead one. For a filter's unknown tag, confirming would
+cost every search for an unused tag a round trip. The gateway instead searches, and repeats the search only if its
+schema, which by then covers the read position, has gained the tag.
+
+## Merchants
+
+A filter on merchants narrows the bitmap that visibility already produces, so the indexes see no
+difference. Each node evaluates it for each request. Microseconds for 40,000 merchants, from `attribute_benchmark`, in three runs:
+
+| Condition | Each merchant's message | Columns by ordinal |
+|---|---|---|
+| A range | 510 to 1,870 | 8 to 12 |
+| Any of 3 tags | 810 to 1,020 | 2.4 to 2.6 |
+| `in`, 10 values | 930 to 1,080 | 740 with a binary search; 41 to 54 with a bitmap of the low 16 bits |
+| `in`, 500 values | 2,250 to 2,400 | 2,080; 41 to 42 |
+
+That is cheap enough to need no cache of bitmaps. The columns hold the newest values, and an earlier read
+position evaluates the replaced values of the later changes. Storing the values in `MerchantRule` would have
+reused the rules' history, but a `PUT` of the rules replaces that whole, and imports and versions treat it differently.
+
+## Versions of products
+
+5,000 changes a second fill the version table in 2.3 hours, after which versioned uploads get 507.
+Seven days of them are 3B changes.
+
+| Option | Why not |
+|---|---|
+| A second table that refuses when it is full | Prices stop changing after two hours |
+| The same with overflow buckets, as for removals | With a counter per product, each bucket soon exceeds every new version, and all writes are refused. With one sequence and writers 1 s apart, a batch of 1,000 meets about 5 higher buckets (calculated) |
+| The version in each row | Only the search nodes could tell that a change is stale, so the reply could not list it |
+| **A second table that drops its oldest generation** | A write that is later than the retention applies |
+
+The last is a stated limit. A replay in order still ends at the newest values. The table takes 985 MB for 25.9M
+changes of one integer, which is 86 minutes at the peak rate, and 1.3 to 1.4 us for each change. Generations are
+append-only byte strings with a hash map, so a snapshot shares all but the last. A `PersistentSet` of variable-length entries
+would copy a leaf of strings for each change.
+
+A first plan stored only versions. But a late `PUT` must keep newer values, and the rows that hold them lie in other
+partitions, or do not exist yet. So an entry also has each changed value with its version, and the log merges
+the newer ones into the record. The result equals that of the events in order.
+
+## Pacing
+
+Changes of products have the priority of uploads. Eight clients that sent batches of 1,000 as fast as they could reached 91,000 to
+105,000 changes a second on 400,000 images. Delistings beside them were acknowledged within 114 ms and
+searchable within 0.87 s, against 29 ms and 0.5 s without the flood (three alternating runs of 8 s).
+
+The pacer counts a change as one unit, which was wrong for large products. Eight clients that changed one product with
+25,000 images in each tier left the cold tier lagging, and no complete answer included a later delisting for over 60 s. The window
+of 4,000 units was many seconds of work, and the cold tier may not slow writes below that rate at all. The rule for toggles, at most 4
+unapplied, would limit every product to 8 changes a second. `ChangeTracker` instead admits two runs of 64, so the next run
+is admitted while a heartbeat confirms the last. The same flood then runs at about 200 writes a second, and delistings are searchable within 0.24 s. A product
+with a million images, or many large ones at once, can still delay the nodes for seconds (extrapolated).
