@@ -184,6 +184,8 @@ def test_cluster_serves_before_the_older_records_are_copied(start_cluster, tmp_p
     cluster.gateway.run_rebuild()
     position = int(cluster.gateway.get_status()["commit_position"])
     wait_for_metric(cluster, "log_checkpoint_position", position)
+    first_tail_pattern = f"store/log/tail/*-{0:020}"
+    wait_until(lambda: not any(cluster.directory.glob(first_tail_pattern)), "the first chunk")
     store = lose_site(cluster, position)
     first_chunk = min(store.glob("log/chunks/*"))
     hidden_chunk = first_chunk.rename(tmp_path / "chunk")

@@ -43,9 +43,9 @@ class BackupSeriesTest : public testing::Test {
   }
 
   std::vector<std::string> list_keys(const char* prefix) {
-    std::vector<std::string> keys;
-    for (const auto objects = location->list_objects(prefix).value(); const auto& object : objects)
-      keys.push_back(object.key);
+    const auto objects = location->list_objects(prefix).value();
+    std::vector<std::string> keys(objects.size());
+    std::ranges::transform(objects, keys.begin(), &store::ObjectInfo::key);
     return keys;
   }
 

@@ -73,9 +73,10 @@ struct ScriptedLeader {
 class LostStoreTest : public testing::Test {
  protected:
   std::vector<Path> list_files(const char* prefix) {
+    const auto objects = store->list_objects(prefix).value();
     std::vector<Path> paths;
-    for (const auto objects = store->list_objects(prefix).value(); const auto& object : objects)
-      paths.push_back(directory.get_path() / object.key);
+    paths.reserve(objects.size());
+    for (const auto& object : objects) paths.push_back(directory.get_path() / object.key);
     return paths;
   }
 
