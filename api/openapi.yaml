@@ -824,7 +824,8 @@ components:
       properties:
         code:
           enum: [role_unavailable, partition_unavailable, store_error, corruption,
-            clock_step, descriptor_limit, build_failing, node_not_ready, replicas_missing]
+            clock_step, descriptor_limit, build_failing, node_not_ready, replicas_missing,
+            zone_imbalance]
         message: {type: string}
     TierStatus:
       type: object
@@ -865,6 +866,7 @@ components:
         role: {type: string}
         address: {type: string}
         machine: {type: string}
+        zone: {type: string}
         ready: {type: boolean}
         version: {type: string}
         store_error: {type: string}

@@ -60,6 +60,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A build has failed and not yet succeeded. `kestrel status` gives the error."
+      - alert: KestrelZoneImbalance
+        expr: max(kestrel_problems{code="zone_imbalance"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster would not survive the loss of a zone. `kestrel status` names it."
       - alert: KestrelNodeNotReady
         expr: max by (node, role) (kestrel_node_ready) == 0
         for: 2m

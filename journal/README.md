@@ -83,6 +83,7 @@ are single runs on a loaded machine, and show only large effects.
 - [in-place-eviction](in-place-eviction.md): Eviction in place
 - [manifest-deltas](manifest-deltas.md): Manifest updates that cost their size
 - [placement](placement.md): Placement, repair and control traffic
+- [zones](zones.md): Replicas across zones, and repair without waiting
 - [memory-limit](memory-limit.md): Staying within `node.memory_mb`, and serving before linking
 - [shared-machines](shared-machines.md): Both tiers on one machine
 

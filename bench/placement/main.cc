@@ -128,8 +128,8 @@ void print_outcomes(std::string_view name, const ReplicaGraph& graph, const Opti
 // Runs of partitions in training order. The second replica starts half a run later.
 ReplicaGraph arrange_in_runs(const pb::TierLayout& layout, int machine_count,
                              ArrangementWeights weights) {
-  std::vector<int> machines(machine_count);
-  std::iota(machines.begin(), machines.end(), 0);
+  std::vector<FailureDomains> machines(machine_count);
+  for (int machine = 0; machine < machine_count; ++machine) machines[machine] = {machine};
   ReplicaGraph graph(layout, machines, weights);
   const int count = layout.partitions_size();
   const int offset = std::lround(static_cast<double>(count) / machine_count);

@@ -40,5 +40,8 @@ def test_deployment_script_gives_each_role_the_key_of_its_policy(tmp_path, monke
         role: settings["store"]["credentials_file"] for role, settings in role_settings.items()
     }
     assert files == {name: f"s3-{name}.key" for name in policies - {"backup"}}
+    zones = {name: node["settings"]["node"]["zone"] for name, node in config["nodes"].items()}
+    assert [zones[f"log-{index}"] for index in range(5)] == list("abcab")
+    assert zones["search-5-hot"] == zones["search-5-cold"] == "c"
     assert "s3-log.key (only for log nodes)" in output
     assert f"kestrel bootstrap --config {tmp_path}/cluster.toml" in output

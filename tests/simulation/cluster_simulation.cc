@@ -68,6 +68,7 @@ class ClusterSimulation {
     cluster_.reserves_positions = seed % 4 != 0;
     is_handoff_continuous_ = settings.handoff_age_days < 1;
     has_versioned_writes_ = has_versioned_writes(seed);
+    has_zones_ = seed % 5 == 4;
     add_nodes(settings);
   }
 
@@ -82,6 +83,7 @@ class ClusterSimulation {
     if (has_versioned_writes_) repeat_until_healed(300, &ClusterSimulation::append_versioned_write);
     repeat_until_healed(3000, &ClusterSimulation::send_operator_request);
     repeat_until_healed(scheduler_.draw_option({400, 1500}), &ClusterSimulation::inject_node_fault);
+    if (has_zones_) repeat_until_healed(4000, &ClusterSimulation::inject_zone_fault);
     scheduler_.repeat_task(1000, [this] { collect_garbage(); });
     scheduler_.run_for(site_checker_ ? kFaultDurationMs / 2 : kFaultDurationMs);
 
@@ -206,6 +208,43 @@ class ClusterSimulation {
     }
   }
 
+  // Declares or changes the zones of some nodes, or restarts all nodes of a zone.
+  void inject_zone_fault() {
+    const std::array<std::string, 3> zones = {"a", "b", "c"};
+    const std::string zone = scheduler_.draw_element(zones);
+    const bool is_outage = scheduler_.draw_percent(50);
+    const TimeMs duration_ms = scheduler_.draw_between(1, 15'000);
+    ++scheduler_.counters[is_outage ? "zone_outages" : "zone_changes"];
+    for (const auto& node : nodes_) {
+      if (is_outage) {
+        if (node->get_status().zone() == zone) node->restart_node(duration_ms);
+      } else if (scheduler_.draw_percent(50)) {
+        node->set_zone(scheduler_.draw_element(zones));
+      }
+    }
+  }
+
+  // True if every partition is in two zones, or in all that its tier has.
+  bool are_zones_spanned() const {
+    for (const Tier tier : kTiers) {
+      std::map<std::string, std::string> node_zones;
+      std::set<std::string> tier_zones;
+      for (const auto& node : nodes_) {
+        const pb::NodeStatus& status = node->get_status();
+        if (status.role() != get_tier_name(tier)) continue;
+        node_zones[status.name()] = status.zone().empty() ? status.name() : status.zone();
+        if (!manifest::contains_name(get_manifest().draining_nodes(), status.name()))
+          tier_zones.insert(node_zones[status.name()]);
+      }
+      for (const auto& partition : manifest::get_layout(get_manifest(), tier).partitions()) {
+        std::set<std::string> zones;
+        for (const std::string& name : partition.replicas()) zones.insert(node_zones.at(name));
+        if (zones.size() < std::min<std::size_t>(tier_zones.size(), 2)) return false;
+      }
+    }
+    return true;
+  }
+
   // Deletes at once what the controller would delete after a delay.
   void collect_garbage() {
     const std::optional<pb::Manifest> basis =
@@ -246,6 +285,7 @@ class ClusterSimulation {
                   scheduler_.get_true_wall_time_ms() - scheduler_.get_time_ms() + kFaultDurationMs
             : manifest::count_pending_builds(manifest) == 0;
     return are_builds_done && decided_keys_.size() == write_count_ &&
+           (!has_zones_ || are_zones_spanned()) &&
            std::ranges::all_of(gateways_, [this](const SimulatedGateway* gateway) {
              return gateway->get_last_full_read_time_ms() > scheduler_.get_time_ms() - 300;
            });
@@ -278,6 +318,7 @@ class ClusterSimulation {
   std::set<std::uint64_t> decided_keys_;
   bool is_handoff_continuous_ = false;
   bool has_versioned_writes_ = false;
+  bool has_zones_ = false;
   bool is_healed_ = false;
 };
 

@@ -43,6 +43,8 @@ class SimulatedNode {
   // Runs `task` once the node is not paused, unless it is down or restarts first.
   void schedule_task(TimeMs delay_ms, Scheduler::Task task);
   const std::string& get_name() const { return status_.name(); }
+  const pb::NodeStatus& get_status() const { return status_; }
+  void set_zone(const std::string& zone) { status_.set_zone(zone); }
 
  protected:
   virtual void reset_state() = 0;

@@ -86,6 +86,7 @@ CASES = {
     ),
     "StoreError": (120, "", {'kestrel_problems{code="store_error"}': make_gauge(0, 1)}),
     "DataCorrupt": (60, "", {'kestrel_problems{code="corruption"}': make_gauge(0, 1)}),
+    "ZoneImbalance": (1800, "", {'kestrel_problems{code="zone_imbalance"}': make_gauge(0, 1)}),
     "CorruptionDetected": (
         0,
         'node="cold-0"',

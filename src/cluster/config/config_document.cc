@@ -13,6 +13,8 @@
 namespace kestrel::config {
 namespace {
 
+constexpr std::size_t kMaxZoneSize = 128;
+
 using NodeView = toml::node_view<const toml::node>;
 
 constexpr std::string_view kPositiveSettingKeys[] = {
@@ -154,6 +156,13 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
   RETURN_IF_ERROR(resolve_settings(directory, node.settings));
   RETURN_IF_ERROR(check_optional_address("node.listen_address", node.get_listen_address()));
   RETURN_IF_ERROR(check_optional_address("node.probe_address", node.settings.node_probe_address));
+  const std::string& zone = node.settings.node_zone;
+  if (zone.size() > kMaxZoneSize || !std::ranges::all_of(zone, absl::ascii_isgraph)) {
+    return make_field_error("node.zone",
+                            fmt::format("of node {} must be at most {} printable ASCII characters "
+                                        "without spaces",
+                                        name, kMaxZoneSize));
+  }
   return node;
 }
 

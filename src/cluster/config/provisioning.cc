@@ -63,6 +63,11 @@ Status apply_assignment(toml::table& document, const std::string& assignment) {
     store_setting(get_subtable(*node, "settings"), key, text);
   } else if (parse_role(scope).ok()) {
     store_setting(get_subtable(get_subtable(document, "role_settings"), scope), key, text);
+  } else if (document["nodes"][scope + "-hot"] && document["nodes"][scope + "-cold"]) {
+    for (const char* suffix : {"-hot", "-cold"}) {
+      toml::table& part = *document["nodes"][scope + suffix].as_table();
+      store_setting(get_subtable(part, "settings"), key, text);
+    }
   } else {
     return make_error(StatusCode::kInvalidArgument, "'{}' is neither a node nor a role", scope);
   }
@@ -86,6 +91,8 @@ Result<ClusterConfig> apply_change(toml::table& document, const ConfigChange& ch
     node.insert("data_dir", definition.data_directory.empty() ? "nodes/" + definition.name
                                                               : definition.data_directory.string());
     if (!definition.machine.empty()) node.insert("machine", definition.machine);
+    if (!definition.zone.empty())
+      store_setting(get_subtable(node, "settings"), "node.zone", definition.zone);
   }
   for (const std::string& assignment : change.setting_assignments) {
     RETURN_IF_ERROR(apply_assignment(document, assignment));

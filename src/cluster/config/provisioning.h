@@ -20,6 +20,7 @@ struct NodeDefinition {
   std::string machine;  // Empty: the host of `address`.
   // Empty: nodes/NAME beside the configuration file, or for an added node, beside other nodes'.
   Path data_directory;
+  std::string zone;  // Empty: node.zone is not set for this node.
 };
 
 // Returns `node` with the named role. The role "search" stands for both tiers on one machine:
@@ -33,7 +34,7 @@ struct ConfigChange {
   // A new node gets a certificate. For an existing node only the address changes.
   std::vector<NodeDefinition> nodes;
   std::vector<std::string> removed_node_names;
-  // Each is [NODE_OR_ROLE:]KEY=VALUE.
+  // Each is [NODE_OR_ROLE:]KEY=VALUE. The name of a search machine stands for both of its nodes.
   std::vector<std::string> setting_assignments;
   // The names of `nodes` belonged to removed nodes, so their files in tls/ are not foreign.
   bool reuses_names = false;

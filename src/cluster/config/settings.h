@@ -14,6 +14,7 @@ struct Settings {
   std::uint64_t node_memory_mb = 0;
   std::string node_listen_address;
   std::string node_probe_address;
+  std::string node_zone;
 
   std::string store_url = "store";
   std::string store_region = "us-east-1";
@@ -73,6 +74,7 @@ struct Settings {
     visit("node.memory_mb", node_memory_mb);
     visit("node.listen_address", node_listen_address);
     visit("node.probe_address", node_probe_address);
+    visit("node.zone", node_zone);
 
     visit("store.url", store_url);
     visit("store.region", store_region);

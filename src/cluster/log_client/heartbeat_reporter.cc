@@ -68,6 +68,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_role(std::string(config::get_role_name(context_.node.role)));
   status.set_address(context_.node.address);
   status.set_machine(context_.node.machine);
+  status.set_zone(context_.node.settings.node_zone);
   status.set_incarnation(incarnation_);
   status.set_thread_count(context_.node.settings.node_threads);
   status.set_memory_capacity_bytes(context_.node.settings.node_memory_mb << 20);

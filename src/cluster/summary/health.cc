@@ -8,6 +8,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
+#include "cluster/summary/zone_balance.h"
 
 namespace kestrel::summary {
 namespace {
@@ -46,6 +47,12 @@ std::vector<pb::NodeStatus> list_nodes(const pb::ClusterStatus& cluster,
     node.set_role(std::string(role));
     node.set_address(address);
     node.set_age_ms(cluster.leader_age_ms());
+    const auto member = std::ranges::find(manifest.members(), name, &pb::Member::name);
+    if (member != manifest.members().end()) {
+      node.set_zone(member->zone());
+    } else if (const auto configured = config.find_node(name); configured.ok()) {
+      node.set_zone(configured->settings.node_zone);
+    }
   };
   for (const pb::Member& member : manifest.members()) {
     add_if_absent(member.name(), member.role(), member.address());
@@ -192,6 +199,8 @@ ClusterHealth assess_health(const pb::ClusterStatus& cluster, const pb::Manifest
         {kBuildFailing, fmt::format("{} job_id={}: {}", manifest::get_job_kind_name(job.kind()),
                                     job.id(), error)});
   }
+  for (std::string& message : list_zone_risks(health.nodes, cluster, manifest))
+    health.problems.push_back({kZoneImbalance, std::move(message)});
   std::ranges::stable_sort(health.problems, {}, &Problem::kind);
   return health;
 }
@@ -210,13 +219,15 @@ std::optional<MemberList> list_updated_members(const pb::ClusterStatus& cluster,
     const std::uint64_t memory_bytes = node.role() == "builder" ? node.memory_capacity_bytes() : 0;
     if (known != members.end() && !is_serial_new &&
         (known->is_removed() ||
-         (known->address() == node.address() && known->builder_memory_bytes() == memory_bytes))) {
+         (known->address() == node.address() && known->zone() == node.zone() &&
+          known->builder_memory_bytes() == memory_bytes))) {
       continue;
     }
     pb::Member& member = known != members.end() ? *known : *members.Add();
     member.set_name(node.name());
     member.set_role(node.role());
     member.set_address(node.address());
+    member.set_zone(node.zone());
     member.set_builder_memory_bytes(memory_bytes);
     if (is_serial_new) member.add_certificate_serials(serial);
     has_changed = true;

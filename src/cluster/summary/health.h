@@ -21,11 +21,13 @@ enum class ProblemKind {
   kDescriptorLimit,
   kBuildFailing,
   kNodeNotReady,
-  kReplicasMissing
+  kReplicasMissing,
+  kZoneImbalance
 };
-inline constexpr std::array<std::string_view, 9> kProblemCodes = {
-    "role_unavailable", "partition_unavailable", "store_error",    "corruption",      "clock_step",
-    "descriptor_limit", "build_failing",         "node_not_ready", "replicas_missing"};
+inline constexpr std::array<std::string_view, 10> kProblemCodes = {
+    "role_unavailable", "partition_unavailable", "store_error",   "corruption",
+    "clock_step",       "descriptor_limit",      "build_failing", "node_not_ready",
+    "replicas_missing", "zone_imbalance"};
 
 struct Problem {
   ProblemKind kind;

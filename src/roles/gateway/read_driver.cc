@@ -19,7 +19,8 @@ ReadDriver::ReadDriver(rpc::EventLoop& loop, const config::NodeContext& context,
       credentials_(context.credentials),
       cluster_(cluster),
       coordinator_(*this, std::random_device()(),
-                   config::list_local_names(context.cluster, context.node)),
+                   config::list_local_names(context.cluster, context.node),
+                   context.node.settings.node_zone),
       timer_(loop) {
   loop_.post_task([this] { schedule_wakeup(); });
 }

@@ -19,6 +19,7 @@ void write_node(const pb::NodeStatus& node, http::JsonWriter& writer) {
   writer.add_key("role").add_string(node.role());
   writer.add_key("address").add_string(node.address());
   writer.add_key("machine").add_string(node.machine());
+  if (!node.zone().empty()) writer.add_key("zone").add_string(node.zone());
   writer.add_key("ready").add_bool(summary::is_node_ready(node));
   if (!node.version().empty()) writer.add_key("version").add_string(node.version());
   if (!node.store_error().empty()) writer.add_key("store_error").add_string(node.store_error());

@@ -29,6 +29,16 @@ bool DownloadPacer::is_busy(Clock::time_point now) {
   return now < busy_end_time_;
 }
 
+void DownloadPacer::set_urgent_keys(absl::flat_hash_set<std::string> keys) {
+  const MutexLock lock(mutex_);
+  urgent_keys_ = std::move(keys);
+}
+
+bool DownloadPacer::is_urgent(const std::string& key) {
+  const MutexLock lock(mutex_);
+  return urgent_keys_.contains(key);
+}
+
 Clock::time_point DownloadPacer::reserve_bytes(std::uint64_t size_bytes, Clock::time_point now) {
   if (!is_busy(now)) return now;
   const MutexLock lock(mutex_);
@@ -40,7 +50,8 @@ Clock::time_point DownloadPacer::reserve_bytes(std::uint64_t size_bytes, Clock::
 
 Result<std::string> DownloadPacer::read_range(store::ObjectStore& store, const std::string& key,
                                               std::uint64_t offset, std::uint64_t size_bytes) {
-  if (!is_busy(Clock::now())) return store.get_object_range(key, offset, size_bytes);
+  if (!is_busy(Clock::now()) || is_urgent(key))
+    return store.get_object_range(key, offset, size_bytes);
   std::string bytes;
   bytes.reserve(size_bytes);
   for (std::uint64_t begin = 0; begin < size_bytes; begin += kRequestBytes) {

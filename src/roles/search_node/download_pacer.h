@@ -1,6 +1,8 @@
 // Limits a node's downloads while it answers searches, whose messages share its link. Thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/mutex.h"
 #include "base/types.h"
 #include "io/store/object_store.h"
@@ -16,14 +18,19 @@ class DownloadPacer {
   void record_search_count(std::uint64_t search_count, Clock::time_point now);
   // Returns when a request of `size_bytes` may start.
   Clock::time_point reserve_bytes(std::uint64_t size_bytes, Clock::time_point now);
+  // Replaces the objects that searches may be waiting for. Their downloads are not limited, even
+  // those that have begun.
+  void set_urgent_keys(absl::flat_hash_set<std::string> keys);
   // Like ObjectStore::get_object_range, but in small, paced requests while the node is busy.
   Result<std::string> read_range(store::ObjectStore& store, const std::string& key,
                                  std::uint64_t offset, std::uint64_t size_bytes);
 
  private:
   bool is_busy(Clock::time_point now);
+  bool is_urgent(const std::string& key);
 
   Mutex mutex_;
+  absl::flat_hash_set<std::string> urgent_keys_ ABSL_GUARDED_BY(mutex_);
   std::uint64_t window_search_count_ ABSL_GUARDED_BY(mutex_) = 0;
   Clock::time_point window_start_time_ ABSL_GUARDED_BY(mutex_);
   Clock::time_point busy_end_time_ ABSL_GUARDED_BY(mutex_);

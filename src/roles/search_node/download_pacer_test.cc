@@ -36,5 +36,18 @@ TEST(DownloadPacerTest, PacedReadReturnsTheWholeRange) {
   EXPECT_TRUE(pacer.read_range(*store, "key", 7, 2'500'000).value() == bytes.substr(7, 2'500'000));
 }
 
+TEST(DownloadPacerTest, UrgentObjectDoesNotWait) {
+  const TemporaryDirectory directory;
+  const auto store = store::open_object_store({.url = directory.get_path()}).value();
+  ASSERT_OK(store->put_object("key", "bytes"));
+  DownloadPacer pacer;
+  const Clock::time_point now = Clock::now();
+  pacer.record_search_count(1000, now + 1h);
+  pacer.reserve_bytes(60 * DownloadPacer::kBytesPerSecond, now);
+  pacer.set_urgent_keys({"key"});
+  EXPECT_EQ(pacer.read_range(*store, "key", 0, 5).value(), "bytes");
+  EXPECT_EQ(pacer.reserve_bytes(1, now), now + 60s);
+}
+
 }  // namespace
 }  // namespace kestrel::search_node

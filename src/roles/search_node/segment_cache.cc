@@ -165,10 +165,7 @@ Status SegmentCache::download_file(const SegmentAssignment& assignment) {
 
 store::RangeReader SegmentCache::make_range_reader(const SegmentAssignment& assignment) {
   return [this, &assignment](std::uint64_t offset, std::uint64_t size) {
-    const std::string& key = assignment.segment.index_file().key();
-    // Searches may be waiting for a live segment.
-    return assignment.is_live ? options_.store->get_object_range(key, offset, size)
-                              : pacer_.read_range(*options_.store, key, offset, size);
+    return pacer_.read_range(*options_.store, assignment.segment.index_file().key(), offset, size);
   };
 }
 

@@ -86,6 +86,11 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
 void SegmentManager::apply_manifest(const std::shared_ptr<const pb::Manifest>& manifest) {
   const auto assignments = list_assignments(manifest, options_.tier, options_.name);
   if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
+  absl::flat_hash_set<std::string> live_keys;
+  for (const SegmentAssignment& assignment : assignments) {
+    if (assignment.is_live) live_keys.insert(assignment.segment.index_file().key());
+  }
+  cache_.get_pacer().set_urgent_keys(std::move(live_keys));
   const auto node = std::ranges::find(manifest->nodes(), options_.name, &pb::SearchNode::name);
   const bool has_pool_limit = node != manifest->nodes().end() && node->memory_limit_bytes() > 0;
   memory_.set_pool_limit(has_pool_limit ? node->memory_limit_bytes() : UINT64_MAX);

@@ -9,6 +9,7 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
 #include "cluster/summary/health.h"
+#include "cluster/summary/zone_balance.h"
 #include "tools/admin/text_format.h"
 
 namespace kestrel::admin {
@@ -49,6 +50,8 @@ std::string format_nodes(const summary::ClusterHealth& health, const pb::Cluster
                          const pb::Manifest& manifest) {
   Table table = {
       {"NODE", "ROLE", "ADDRESS", "STATE", "VERSION", "APPLIED", "SEGMENTS", "ROWS", "MEMORY_MB"}};
+  const bool has_zones = summary::has_zones(health.nodes);
+  if (has_zones) table[0].emplace_back("ZONE");
   for (const pb::NodeStatus& node : health.nodes) {
     const auto ready_count = std::ranges::count_if(node.segments(), &pb::SegmentStatus::is_ready);
     const bool has_segments = !node.segments().empty();
@@ -58,6 +61,7 @@ std::string format_nodes(const summary::ClusterHealth& health, const pb::Cluster
          has_segments ? fmt::format("{}/{}", ready_count, node.segments_size()) : "-",
          has_segments ? to_string(summary::sum_segments(node).row_count()) : "-",
          fmt::format("{}/{}", node.resident_bytes() >> 20, node.memory_capacity_bytes() >> 20)});
+    if (has_zones) table.back().push_back(node.zone().empty() ? "-" : node.zone());
   }
   return format_table(table);
 }

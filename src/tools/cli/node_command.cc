@@ -74,13 +74,15 @@ struct NodeCommand {
 
   Status replace_nodes() {
     ASSIGN_OR_RETURN(const auto old_nodes, find_nodes());
+    config::NodeDefinition definition = arguments.new_node;
+    if (definition.zone.empty()) definition.zone = old_nodes[0].settings.node_zone;
     if (old_nodes[0].name == arguments.names[0]) {
-      return membership.replace_node(arguments.names[0], arguments.new_node);
+      return membership.replace_node(arguments.names[0], definition);
     }
     if (arguments.new_node.name == arguments.names[0]) {
       return absl::InvalidArgumentError("the new node needs a new name");
     }
-    ASSIGN_OR_RETURN(const auto new_nodes, config::define_nodes(arguments.new_node, "search"));
+    ASSIGN_OR_RETURN(const auto new_nodes, config::define_nodes(definition, "search"));
     for (const config::NodeDefinition& node : new_nodes) RETURN_IF_ERROR(membership.add_node(node));
     for (const config::NodeConfig& old_node : old_nodes) {
       const auto new_node =
@@ -110,6 +112,7 @@ void add_definition_options(CLI::App& command, config::NodeDefinition& node) {
   command.add_option("new_name", node.name, "Name of the new node")->required();
   command.add_option("--address", node.address, "HOST:PORT")->required();
   command.add_option("--machine", node.machine, "Failure domain (default: HOST)");
+  command.add_option("--zone", node.zone, "Sets node.zone (default: that of a replaced node)");
   command.add_option("--data-dir", node.data_directory, "Data directory (default: as other nodes)");
 }
 

@@ -1,6 +1,7 @@
 #include "roles/controller/planner/layout_placer.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cmath>
 #include <set>
@@ -43,6 +44,7 @@ struct Host {
   const std::string& get_name() const { return node->status->name(); }
 };
 
+using Names = google::protobuf::RepeatedPtrField<std::string>;
 using Replica = std::pair<PartitionId, std::string_view>;
 
 // The replicas on stalled nodes that have not loaded the staged successor of their partition.
@@ -65,8 +67,11 @@ struct Move {
   int partition = 0;
   int source = 0;
   bool is_forced = false;
+  int zone_gain = 0;  // With each of the targets.
   double saving = 0;  // Of the source.
   std::vector<int> targets;
+
+  std::pair<bool, int> get_priority() const { return {is_forced, zone_gain}; }
 };
 
 // Partitions and hosts are indexes into partitions_ and hosts_. graph_ and balance_ have the
@@ -108,6 +113,7 @@ class LayoutPlacer {
       return partition.replicas().empty() && partition.segments().empty();
     });
     for (int index = 0; index < partitions_.size(); ++index) release_spare_replica(index);
+    for (int index = 0; index < partitions_.size(); ++index) restore_availability(index);
     // One replica of every partition per pass, so that none takes the space of another's first.
     for (std::size_t count = 1; count <= machine_count_; ++count) {
       for (int index = 0; index < partitions_.size(); ++index) {
@@ -124,10 +130,10 @@ class LayoutPlacer {
   }
 
  private:
-  // Returns the machine of each host.
-  std::vector<int> add_hosts(Tier tier, ResourcePools& pools) {
+  std::vector<FailureDomains> add_hosts(Tier tier, ResourcePools& pools) {
     std::map<std::string, int> machines;
-    std::vector<int> host_machines;
+    std::map<std::string, int> zones;
+    std::vector<FailureDomains> host_domains;
     for (auto& [name, node] : pools.get_nodes()) {
       if (node.tier != tier || !node.is_usable) continue;
       const bool is_stalled = view_.is_node_stalled(name);
@@ -135,11 +141,18 @@ class LayoutPlacer {
       hosts_.push_back({&node, is_stalled, !is_stalled && view_.nodes.is_responsive(name)});
       balance_.add_host(node.memory->capacity_bytes / node.memory->node_counts[tier],
                         node.status->thread_count());
-      host_machines.push_back(
-          machines.emplace(node.status->machine(), machines.size()).first->second);
+      const std::string& zone = node.status->zone();
+      FailureDomains& domains = host_domains.emplace_back();
+      domains.machine = machines.emplace(node.status->machine(), machines.size()).first->second;
+      // A node without a zone is its own.
+      domains.zone = zone.empty() ? -static_cast<int>(hosts_.size())
+                                  : zones.emplace(zone, zones.size()).first->second;
+      // During a rolling restart that declares zones, this node may yet join any of them.
+      may_gain_zones_ &=
+          !zone.empty() || view_.nodes.get_zone_change_age_ms() >= view_.get_node_timeout_ms();
     }
     machine_count_ = machines.size();
-    return host_machines;
+    return host_domains;
   }
 
   bool should_replicate_fully() const {
@@ -189,6 +202,21 @@ class LayoutPlacer {
 
   bool is_ready(const pb::Partition& partition, const std::string& name) const {
     return !is_serving_ || view_.nodes.is_partition_ready(name, partition);
+  }
+
+  bool has_responsive_node(const Names& names) const {
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return view_.nodes.is_responsive(name); });
+  }
+
+  // True if searches lack the partition until a node returns, or another one loads it.
+  bool is_unavailable(const pb::Partition& partition) const {
+    const auto is_lost = [&](const std::string& name) {
+      return view_.is_node_dead(name) ||
+             (view_.nodes.find_status(name) != nullptr && !view_.nodes.is_responsive(name));
+    };
+    return is_serving_ && !partition.replicas().empty() &&
+           std::ranges::all_of(partition.replicas(), is_lost);
   }
 
   std::size_t get_target_count(int index) const {
@@ -259,19 +287,44 @@ class LayoutPlacer {
     hosts_[host].node->mark_leaving(footprints_[index]);
   }
 
+  // The eligible hosts with room for another replica, in new zones if possible. An urgent one may
+  // use a part of the reserves.
+  std::vector<int> list_replica_hosts(int index, bool is_urgent,
+                                      absl::FunctionRef<bool(int)> is_eligible) const {
+    for (const bool needs_new_zone : {true, false}) {
+      for (const bool uses_reserve : {false, true}) {
+        if (uses_reserve && !is_urgent) continue;
+        std::vector<int> hosts = list_hosts([&](int host) {
+          return (uses_reserve ? hosts_[host].node->has_capacity_for_repair(footprints_[index])
+                               : has_capacity_for(index, host, count_retained(index) + 1)) &&
+                 can_accept(index, host) && is_eligible(host) &&
+                 !(needs_new_zone && graph_.has_replica_in_zone(index, host));
+        });
+        if (!hosts.empty()) return hosts;
+      }
+    }
+    return {};
+  }
+
+  // Does not wait for the replicas to time out. After an outage of the whole tier, the first nodes
+  // to return get nothing, because the others will follow.
+  void restore_availability(int index) {
+    const pb::Partition& partition = partitions_[index];
+    if (!is_unavailable(partition) || has_responsive_node(partition.pending_replicas())) return;
+    std::vector<int> candidates = list_replica_hosts(index, /*is_urgent=*/true, [&](int host) {
+      return std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
+        return view_.nodes.has_outlived(hosts_[host].get_name(), name);
+      });
+    });
+    if (!candidates.empty()) assign_replica(index, select_host(index, std::move(candidates)));
+  }
+
   void add_replica(int index) {
     pb::Partition& partition = partitions_[index];
-    std::vector<int> candidates = list_hosts([&](int host) {
-      return has_capacity_for(index, host, count_retained(index) + 1) && can_accept(index, host);
-    });
     const bool is_repair = std::ranges::any_of(
         partition.replicas(), [&](const std::string& name) { return view_.is_node_dead(name); });
-    if (candidates.empty() && is_repair && count_retained(index) < base_count_) {
-      candidates = list_hosts([&](int host) {
-        return hosts_[host].node->has_capacity_for_repair(footprints_[index]) &&
-               can_accept(index, host);
-      });
-    }
+    std::vector<int> candidates = list_replica_hosts(
+        index, is_repair && count_retained(index) < base_count_, [](int) { return true; });
     // A node refuses what it cannot hold, and reports that. Nothing would report no replica at all.
     if (candidates.empty() && count_retained(index) == 0 && partition.replicas().empty()) {
       candidates = list_hosts([&](int host) { return can_accept(index, host); });
@@ -301,6 +354,11 @@ class LayoutPlacer {
       return;
     }
     for (const int host : graph_.get_hosts(index)) {
+      // The partition would return to that zone with one of the replicas that are not extra.
+      if (is_serving_ && !graph_.has_replica_in_zone(index, host, host) &&
+          graph_.count_zones(index) <= base_count_) {
+        continue;
+      }
       if (hosts_[host].node->is_overfull(is_serving_ ? kMaxFillWithExtraReplica : 1)) {
         return mark_leaving(index, host);
       }
@@ -323,7 +381,31 @@ class LayoutPlacer {
            graph_.has_replica_on_machine(index, source, source);
   }
 
-  // The moves that are forced or improve the balance, and that some host can take.
+  // Fills in the targets, which gain the most zones. Only a forced move may lose one.
+  void find_targets(Move& move, bool may_relieve) const {
+    const int index = move.partition;
+    const Load& load = loads_[index];
+    // Moving a built partition of an import would repeat its download.
+    const bool may_rebalance = is_serving_ || partitions_[index].segments().empty();
+    const auto is_useful = [&](int host) {
+      if (move.is_forced || (move.zone_gain > 0 && may_gain_zones_)) return true;
+      return may_rebalance && balance_.is_move_useful(move.source, host, load) &&
+             (may_relieve || balance_.is_move_useful(move.source, host, {load.byte_count}));
+    };
+    const int max_gain = graph_.has_replica_in_zone(index, move.source, move.source) ? 1 : 0;
+    const int min_gain = move.is_forced ? max_gain - 1 : 0;
+    for (move.zone_gain = max_gain; move.zone_gain >= min_gain; --move.zone_gain) {
+      move.targets = list_hosts([&](int host) {
+        return is_useful(host) &&
+               graph_.compute_zone_gain(index, move.source, host) == move.zone_gain &&
+               has_capacity_for(index, host, count_retained(index)) &&
+               can_accept(index, host, move.source);
+      });
+      if (!move.targets.empty()) return;
+    }
+  }
+
+  // The moves that are forced, gain a zone or improve the balance, and that some host can take.
   std::vector<Move> list_moves() const {
     // Downloads slow a busy tier, so moves that only balance searches run a few at a time.
     const std::size_t move_count = std::ranges::count_if(
@@ -331,21 +413,14 @@ class LayoutPlacer {
     const bool is_below_move_limit = move_count * kHostsPerSearchMove < hosts_.size();
     std::vector<Move> moves;
     for (int index = 0; index < partitions_.size(); ++index) {
-      const Load& load = loads_[index];
-      // Moving a built partition of an import would repeat its download.
-      const bool may_rebalance = is_serving_ || partitions_[index].segments().empty();
       for (const int source : graph_.get_hosts(index)) {
-        Move move{index, source, is_move_forced(index, source),
-                  balance_.compute_saving(source, load)};
-        if (!move.is_forced && !may_rebalance) continue;
-        const bool may_relieve = is_below_move_limit && balance_.is_overloaded(source);
-        move.targets = list_hosts([&](int host) {
-          return hosts_[host].pending_count < kMaxRebalanceLoadsPerNode &&
-                 (move.is_forced ||
-                  (balance_.is_move_useful(source, host, load) &&
-                   (may_relieve || balance_.is_move_useful(source, host, {load.byte_count})))) &&
-                 has_capacity_for(index, host, count_retained(index)) &&
-                 can_accept(index, host, source);
+        Move move{.partition = index,
+                  .source = source,
+                  .is_forced = is_move_forced(index, source),
+                  .saving = balance_.compute_saving(source, loads_[index])};
+        find_targets(move, is_below_move_limit && balance_.is_overloaded(source));
+        std::erase_if(move.targets, [&](int host) {
+          return hosts_[host].pending_count >= kMaxRebalanceLoadsPerNode;
         });
         if (!move.targets.empty() && is_settled(index)) moves.push_back(std::move(move));
       }
@@ -359,10 +434,10 @@ class LayoutPlacer {
     const std::vector<Move> moves = list_moves();
     if (moves.empty()) return false;
     const Move& first = *std::ranges::max_element(
-        moves, {}, [](const Move& move) { return std::pair(move.is_forced, move.saving); });
+        moves, {}, [](const Move& move) { return std::pair(move.get_priority(), move.saving); });
     std::tuple<double, int, int> best(-HUGE_VAL, 0, 0);  // Gain, partition and target.
     for (const Move& move : moves) {
-      if (move.source != first.source || move.is_forced != first.is_forced ||
+      if (move.source != first.source || move.get_priority() != first.get_priority() ||
           move.saving < first.saving * kMinSavingShare) {
         continue;
       }
@@ -380,7 +455,8 @@ class LayoutPlacer {
   }
 
   void promote_pending_replicas(pb::Partition& partition) {
-    const bool is_unplaced = partition.replicas().empty();
+    // A node loads the partitions that it should already serve first, and at full speed.
+    const bool is_unplaced = partition.replicas().empty() || is_unavailable(partition);
     erase_matching(*partition.mutable_pending_replicas(), [&](const std::string& name) {
       if (!is_retained(partition, name)) return true;
       if (!is_unplaced && !is_ready(partition, name)) return false;
@@ -402,6 +478,7 @@ class LayoutPlacer {
     if (ready_hosts.size() >= get_target_count(index)) {
       std::ranges::stable_sort(
           ready_hosts, {}, [&](int host) { return balance_.compute_saving(host, loads_[index]); });
+      graph_.prioritize_distinct_zones(ready_hosts);
       ready_hosts.resize(get_target_count(index));
       erase_matching(*partition.mutable_replicas(), [&](const std::string& name) {
         return std::ranges::none_of(ready_hosts,
@@ -430,6 +507,7 @@ class LayoutPlacer {
   std::vector<Host> hosts_;
   absl::flat_hash_map<std::string, int> host_indexes_;
   std::size_t machine_count_ = 0;
+  bool may_gain_zones_ = true;  // Whether a replica moves only to span one more zone.
   bool is_fully_replicated_ = false;
   HostBalance balance_;
   ReplicaGraph graph_;  // Last, because its initializer fills the members above.

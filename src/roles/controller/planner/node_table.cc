@@ -35,6 +35,8 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
         std::ranges::any_of(status.segments(), has_become_ready)) {
       entry.load_progress_time_ms = observed_time_ms_;
     }
+    if (!entry.status.name().empty() && entry.status.zone() != status.zone())
+      zone_change_time_ms_ = observed_time_ms_;
     entry.status = status;
     const TimeMs time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
     // Each log leader counts a stalled node's age_ms from the start of its own term.
@@ -66,6 +68,13 @@ TimeMs NodeTable::get_load_stall_ms(const std::string& name) const {
 bool NodeTable::has_recently_resumed(const std::string& name) const {
   const auto entry = entries_.find(name);
   return entry != entries_.end() && observed_time_ms_ < entry->second.readmission_time_ms;
+}
+
+bool NodeTable::has_outlived(const std::string& name, const std::string& silent_name) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end() || get_silence_ms(name) > kUnresponsiveTimeoutMs / 2) return false;
+  const TimeMs silence_start_ms = observed_time_ms_ - get_silence_ms(silent_name);
+  return entry->second.readmission_time_ms <= std::max<TimeMs>(silence_start_ms, 0);
 }
 
 const pb::NodeStatus* NodeTable::find_status(const std::string& name) const {

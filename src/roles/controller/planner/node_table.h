@@ -4,6 +4,7 @@
 // a pause of the controller itself therefore makes no node look dead.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <span>
 #include <string>
@@ -47,6 +48,12 @@ class NodeTable {
   // The nodes of `role` that have been silent for less than `timeout_ms`, sorted by name.
   std::vector<const pb::NodeStatus*> list_nodes(std::string_view role, TimeMs timeout_ms) const;
 
+  // True if the node has kept sending heartbeats since `silent_name` stopped, so that the two have
+  // not failed together.
+  bool has_outlived(const std::string& name, const std::string& silent_name) const;
+  // The time since a node last reported another zone than before.
+  TimeMs get_zone_change_age_ms() const { return observed_time_ms_ - zone_change_time_ms_; }
+
   // True if the node is responsive and serves every segment of `partition`.
   bool is_partition_ready(const std::string& name, const pb::Partition& partition) const;
   // The highest counts that any replica reports, and at least the built row count, less the evicted
@@ -75,6 +82,7 @@ class NodeTable {
   std::map<std::string, Entry> entries_;
   TimeMs observed_time_ms_ = 0;
   TimeMs last_update_time_ms_ = -1;
+  TimeMs zone_change_time_ms_ = std::numeric_limits<TimeMs>::min() / 2;
 };
 
 }  // namespace kestrel::planner

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "cluster/manifest/layout.h"
 #include "roles/controller/planner/resource_pools.h"
@@ -27,6 +28,17 @@ std::set<std::string> list_expected_names(const pb::Manifest& manifest,
   }
   for (const std::string& name : manifest.draining_nodes()) names.erase(name);
   return names;
+}
+
+// True if a zone has expected hot nodes, and none of them is live.
+bool is_any_zone_down(const pb::Manifest& manifest, const std::set<std::string>& expected_names,
+                      const std::set<std::string>& live_names) {
+  std::map<std::string, bool> has_live_node;  // By zone.
+  for (const pb::Member& member : manifest.members()) {
+    if (!member.zone().empty() && expected_names.contains(member.name()))
+      has_live_node[member.zone()] |= live_names.contains(member.name());
+  }
+  return std::ranges::any_of(has_live_node, [](const auto& zone) { return !zone.second; });
 }
 
 // True if a responsive replica has loaded `partition`, and lacks the memory for its uploads.
@@ -85,8 +97,10 @@ bool OutageDetector::detect_hot_outage(const ClusterView& view, const pb::Manife
   if (names != live_names_) change_time_ms_ = now_ms;
   live_names_ = std::move(names);
   const std::set<std::string> expected_names = list_expected_names(manifest, configured_names);
-  if (now_ms >= change_time_ms_ + kMaxLoadTimeoutMs ||
-      std::ranges::includes(live_names_, expected_names)) {
+  // A zone returns after hours, and its loss would hand off a large part of the tier.
+  const bool has_expired = now_ms >= change_time_ms_ + kMaxLoadTimeoutMs &&
+                           !is_any_zone_down(manifest, expected_names, live_names_);
+  if (has_expired || std::ranges::includes(live_names_, expected_names)) {
     start_time_ms_ = -kNextStartTimeoutMs;
     return false;
   }

@@ -17,7 +17,8 @@ class OutageDetector {
   // is full, or a replica refuses a segment and either one hot node is silent or fewer than a
   // quarter are. Neither exception applies while a hot node has just started, or no running node
   // has loaded some hot partition.
-  // Missing nodes count as lost when no hot node has started or timed out for kMaxLoadTimeoutMs.
+  // Missing nodes count as lost when no hot node has started or timed out for kMaxLoadTimeoutMs,
+  // unless a whole zone is missing.
   bool detect_hot_outage(const ClusterView& view, const pb::Manifest& manifest,
                          std::span<const std::string> configured_names);
 

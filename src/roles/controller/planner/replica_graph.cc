@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <set>
 
 #include "cluster/routing/adjacency.h"
 
@@ -22,18 +23,18 @@ bool contains_host(const ReplicaGraph::Hosts& hosts, int host) {
 
 }  // namespace
 
-ReplicaGraph::ReplicaGraph(const pb::TierLayout& layout, std::vector<int> host_machines,
+ReplicaGraph::ReplicaGraph(const pb::TierLayout& layout, std::vector<FailureDomains> host_domains,
                            ArrangementWeights weights)
     : layout_(layout),
-      host_machines_(std::move(host_machines)),
+      host_domains_(std::move(host_domains)),
       weights_(weights),
       hosts_(layout.partitions_size()),
-      overlap_counts_(host_machines_.size() * host_machines_.size()) {}
+      overlap_counts_(host_domains_.size() * host_domains_.size()) {}
 
 void ReplicaGraph::count_overlap(int partition, int host, int increment) {
   for (const int other : hosts_[partition]) {
-    overlap_counts_[host * host_machines_.size() + other] += increment;
-    overlap_counts_[other * host_machines_.size() + host] += increment;
+    overlap_counts_[host * host_domains_.size() + other] += increment;
+    overlap_counts_[other * host_domains_.size() + host] += increment;
   }
 }
 
@@ -49,8 +50,33 @@ void ReplicaGraph::remove_replica(int partition, int host) {
 
 bool ReplicaGraph::has_replica_on_machine(int partition, int host, int ignored_host) const {
   return std::ranges::any_of(hosts_[partition], [&](int other) {
-    return other != ignored_host && host_machines_[other] == host_machines_[host];
+    return other != ignored_host && host_domains_[other].machine == host_domains_[host].machine;
   });
+}
+
+bool ReplicaGraph::has_replica_in_zone(int partition, int host, int ignored_host) const {
+  return std::ranges::any_of(hosts_[partition], [&](int other) {
+    return other != ignored_host && host_domains_[other].zone == host_domains_[host].zone;
+  });
+}
+
+int ReplicaGraph::compute_zone_gain(int partition, int source, int target) const {
+  return (has_replica_in_zone(partition, source, source) ? 1 : 0) -
+         (has_replica_in_zone(partition, target, source) ? 1 : 0);
+}
+
+std::size_t ReplicaGraph::count_zones(int partition) const {
+  std::set<int> zones;
+  for (const int host : hosts_[partition]) zones.insert(host_domains_[host].zone);
+  return zones.size();
+}
+
+void ReplicaGraph::prioritize_distinct_zones(std::vector<int>& hosts) const {
+  std::set<int> zones;
+  auto next = hosts.begin();
+  for (auto host = hosts.begin(); host != hosts.end(); ++host) {
+    if (zones.insert(host_domains_[*host].zone).second) std::rotate(next++, host, host + 1);
+  }
 }
 
 void ReplicaGraph::find_neighbors() {
@@ -83,7 +109,7 @@ double ReplicaGraph::score_replica(int partition, int host) {
     }
   }
   for (const int other : others) {
-    score -= weights_.overlap * overlap_counts_[host * host_machines_.size() + other];
+    score -= weights_.overlap * overlap_counts_[host * host_domains_.size() + other];
   }
   return score;
 }
@@ -105,7 +131,9 @@ void ReplicaGraph::optimize_arrangement() {
     const int first_host = hosts_[first][random() % hosts_[first].size()];
     const int second_host = hosts_[second][random() % hosts_[second].size()];
     if (first_host == second_host || has_replica_on_machine(first, second_host, first_host) ||
-        has_replica_on_machine(second, first_host, second_host)) {
+        has_replica_on_machine(second, first_host, second_host) ||
+        compute_zone_gain(first, first_host, second_host) < 0 ||
+        compute_zone_gain(second, second_host, first_host) < 0) {
       continue;
     }
     double gain = move_replica(first, first_host, second_host);

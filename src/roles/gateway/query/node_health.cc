@@ -28,6 +28,11 @@ constexpr double kPreferredWeight = 0.125;
 
 }  // namespace
 
+void NodeHealth::set_zone(const std::string& zone, const std::string& gateway_zone) {
+  zone_ = zone;
+  is_in_gateway_zone_ = !zone.empty() && zone == gateway_zone;
+}
+
 void NodeHealth::start_attempt(Clock::time_point now) {
   ++outstanding_count_;
   silent_since_ = silent_since_.value_or(now);

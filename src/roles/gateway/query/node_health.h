@@ -41,6 +41,12 @@ class NodeHealth {
 
   explicit NodeHealth(NodeEndpoint endpoint) : endpoint_(std::move(endpoint)) {}
   const NodeEndpoint& get_endpoint() const { return endpoint_; }
+  // An empty zone equals no other.
+  void set_zone(const std::string& zone, const std::string& gateway_zone);
+  bool is_in_gateway_zone() const { return is_in_gateway_zone_; }
+  bool is_in_zone_of(const NodeHealth& other) const {
+    return !zone_.empty() && zone_ == other.zone_;
+  }
 
   // An attempt is outstanding until the node or the transport answers, even if its read has ended.
   void start_attempt(Clock::time_point now);
@@ -83,6 +89,8 @@ class NodeHealth {
   void finish_call(bool has_response, Clock::time_point now);
 
   NodeEndpoint endpoint_;
+  std::string zone_;
+  bool is_in_gateway_zone_ = false;
   std::uint32_t outstanding_count_ = 0;
   bool is_probing_ = false;
   bool has_failed_ = false;  // The last call ended without a response.

@@ -52,8 +52,11 @@ Failure find_attempt_failure(const Result<pb::ReadResponse>& response) {
 }  // namespace
 
 ReadCoordinator::ReadCoordinator(Transport& transport, std::uint64_t seed,
-                                 std::vector<std::string> local_names)
-    : transport_(transport), local_names_(std::move(local_names)), seed_(seed) {
+                                 std::vector<std::string> local_names, std::string zone)
+    : transport_(transport),
+      local_names_(std::move(local_names)),
+      zone_(std::move(zone)),
+      seed_(seed) {
   for (const Tier tier : kTiers) policies_[tier].random.seed(mix_bits(mix_bits(seed) + tier));
 }
 
@@ -69,6 +72,7 @@ void ReadCoordinator::set_topology(std::shared_ptr<const Topology> topology) {
         known != nodes_.end()
             ? &*known
             : &nodes_.emplace_back(NodeEndpoint{nodes_.size(), node.name, node.address, is_local}));
+    view->nodes.back()->set_zone(node.zone, zone_);
   }
   view->topology = std::move(topology);
   view_ = std::move(view);

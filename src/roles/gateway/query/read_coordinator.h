@@ -35,9 +35,9 @@ class Transport {
 
 class ReadCoordinator {
  public:
-  // `local_names` are those of the nodes on the gateway's machine.
+  // `local_names` are those of the nodes on the gateway's machine, and `zone` is its node.zone.
   ReadCoordinator(Transport& transport, std::uint64_t seed,
-                  std::vector<std::string> local_names = {});
+                  std::vector<std::string> local_names = {}, std::string zone = {});
 
   // The topology must reflect every record in the history whenever another method is called.
   void set_topology(std::shared_ptr<const Topology> topology);
@@ -125,6 +125,7 @@ class ReadCoordinator {
 
   Transport& transport_;
   const std::vector<std::string> local_names_;
+  const std::string zone_;
   FreshnessTracker freshness_;
   PositionHistory history_;
   std::deque<NodeHealth> nodes_;  // Indexed by NodeEndpoint::id.

@@ -7,6 +7,9 @@ namespace {
 
 // Random variation of costs, so that event loops with equal knowledge select different nodes.
 constexpr double kCostJitter = 0.5;
+// A node in the gateway's zone wins against an equal one elsewhere, whatever the jitter is. Each
+// further outstanding attempt counts for more than that.
+constexpr double kGatewayZoneCost = 1 / (1 + kCostJitter);
 
 struct Candidate {
   NodeHealth* node;
@@ -45,6 +48,9 @@ class Selection {
       } else if (node->has_unready_segment(choice.partition->segment_ids)) {
         rank = NodeRank::kEjected;
       }
+      // The first attempt may be late because its whole zone is cut off.
+      if (choice.excluded_node != nullptr && node->is_in_zone_of(*choice.excluded_node))
+        rank = std::max(rank, NodeRank::kSuspect);
       if (rank > best_rank) continue;
       if (rank < best_rank) best_indexes.clear();
       best_rank = rank;
@@ -95,6 +101,7 @@ class Selection {
       candidate.node = node;
       candidate.rank = node->get_rank(options_.suspect_delay, draw_fraction(), now_);
       candidate.cost = 1 + kCostJitter * draw_fraction();
+      if (node->is_in_gateway_zone()) candidate.cost *= kGatewayZoneCost;
     }
     return index;
   }

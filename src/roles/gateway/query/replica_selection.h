@@ -30,7 +30,8 @@ struct SelectionOptions {
 
 // Selects a replica of the lowest rank for each partition. Among those it runs a greedy weighted
 // set cover, which favors nodes that serve many of the partitions, have few outstanding attempts
-// and are local. `nodes` is parallel to Topology::nodes.
+// and are on the gateway's machine or in its zone. An extra attempt avoids the zone of the first.
+// `nodes` is parallel to Topology::nodes.
 void select_replicas(std::span<ReplicaChoice> choices, std::span<NodeHealth* const> nodes,
                      const SelectionOptions& options, std::minstd_rand& random,
                      Clock::time_point now);

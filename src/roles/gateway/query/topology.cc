@@ -56,8 +56,11 @@ Result<std::shared_ptr<const Topology>> Topology::create(
   // Imported rows must not be read with the rules that precede their commit.
   topology->min_read_position =
       std::max(topology->manifest.watermark(), topology->manifest.import_commit_position());
+  absl::flat_hash_map<std::string, std::string> zones;
+  for (const pb::Member& member : topology->manifest.members())
+    zones[member.name()] = member.zone();
   for (const pb::SearchNode& node : topology->manifest.nodes()) {
-    topology->nodes.push_back({node.name(), node.address()});
+    topology->nodes.push_back({node.name(), node.address(), zones[node.name()]});
   }
   for (const Tier tier : kTiers) RETURN_IF_ERROR(add_layout(tier, previous, *topology));
   return topology;

@@ -18,6 +18,7 @@ struct Topology {
   struct Node {
     std::string name;
     std::string address;
+    std::string zone;  // Empty if the node is its own.
     std::vector<SegmentId> segment_ids;
   };
   struct Partition {
