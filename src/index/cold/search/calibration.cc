@@ -140,9 +140,9 @@ float measure_min_far_distance(const cells::CellIndex& index, const SegmentTarge
   if (stored_distances.empty()) return HUGE_VALF;
   const float near_distance = find_quantile(stored_distances, 0.95);
   const float far_distance = find_quantile(random_distances, 0.2);
+  if (far_distance < 1.1F * near_distance) return HUGE_VALF;
   // Noisy photos lie somewhat beyond the stored ones.
-  return far_distance < 1.1F * near_distance ? HUGE_VALF
-                                             : std::lerp(near_distance, far_distance, 0.75F);
+  return std::min(std::lerp(near_distance, far_distance, 0.75F), 1.7F * near_distance);
 }
 
 }  // namespace

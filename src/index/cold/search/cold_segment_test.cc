@@ -188,13 +188,6 @@ TEST_F(ColdSegmentTest, StaysWithinItsRowCostsWithEveryAttributeAtItsWorst) {
   EXPECT_LE(usage.disk_bytes, rows.size() * index::kColdDiskBytesPerRow);
 }
 
-TEST_F(ColdSegmentTest, DISABLED_WriteGoldenFile) {
-  std::vector<ImageRow> rows = make_rows(40);
-  for (ImageRow& row : rows) row.category_id = row.product_id;
-  rows[39].vector = rows[3].vector;
-  ASSERT_OK(build_segment(rows, KESTREL_TEST_DATA "/cold_segment_v3.bin", 1));
-}
-
 // The files hold make_rows(40), with the vector of image 3 repeated in image 39. From version 2 on,
 // the category is the product ID.
 class GoldenFileTest : public ColdSegmentFixture, public testing::WithParamInterface<int> {
