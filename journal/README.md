@@ -27,6 +27,7 @@ are single runs on a loaded machine, and show only large effects.
 - [cold-nodes](cold-nodes.md): One scanned code per product
 - [cold-stop-rules](cold-stop-rules.md): When a cold search stops
 - [cold-scan-cost](cold-scan-cost.md): The cost of a cold scan, and reposts
+- [cold-cells](cold-cells.md): The cold tier on the shared cell scan
 
 ## Routing and recall
 
