@@ -69,6 +69,12 @@ TEST(TwoStepSearchTest, FindsAMatchAmongRareAlignedProducts) {
   EXPECT_GT(cold.recall, 0.96);
 }
 
+TEST(TwoStepSearchTest, AlignedProductsKeepTheRecallOfLaterHotHits) {
+  const dataset::Dataset data = cold::make_mixed_dataset(10);
+  const IndexPair indexes(data.rows, kThreadCount);
+  EXPECT_GT(measure_quality(indexes, Tier::kHot, data.queries, Method::kTwoSteps).recall, 0.96);
+}
+
 TEST(SearchPlannerTest, HotWalkYieldsEarlyToACheaperScan) {
   const dataset::Dataset data = dataset::make_background_dataset(60'000, 0, 0);
   const IndexPair indexes(data.rows, kThreadCount);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "cluster/delta/hot_delta.h"
 #include "roles/search_node/delta_recorder.h"
 #include "support/intercepted_store.h"
@@ -67,6 +69,28 @@ TEST_F(EvictionTest, HandedOffRowsLeaveMemoryWithoutTheStoreAndAgainAfterARestar
               pb::TARGET_OUTCOME_NOT_HELD);
     start_node();
   }
+}
+
+TEST_F(EvictionTest, SegmentThatUploadsHaveGrownGetsCells) {
+  start_node();
+  pb::Write write;
+  for (MerchantId merchant_id = kRowCount; merchant_id < 6000; ++merchant_id) {
+    pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+    change.set_merchant_id(merchant_id);
+    change.set_mode(pb::MERCHANT_MODE_PUBLIC);
+  }
+  append_record(write, write.change_visibility().changes_size());
+  std::vector<ImageId> image_ids(1000);
+  for (ImageId first_id = kRowCount; first_id < 20'000; first_id += image_ids.size()) {
+    std::iota(image_ids.begin(), image_ids.end(), first_id);
+    append_upload(image_ids);
+  }
+  pb::ReadRequest request = make_search(image_ids.back(), state.position);
+  request.mutable_search()->set_goal(pb::SEARCH_GOAL_EXACT_FIRST_HIT);
+  request.mutable_search()->set_best_score(0.99F);
+  // Without cells, the proof reads each of at least 5,000 nodes.
+  EXPECT_TRUE(wait_until([&] { return read_completely(request).distance_count() < 2500; }));
+  EXPECT_THAT(read_image_ids(request), Contains(image_ids.back()));
 }
 
 TEST_F(EvictionTest, RowsStayWhileAGatewayMayUseTheEarlierWatermark) {
