@@ -204,7 +204,7 @@ void measure_searches(const dataset::Dataset& data, const dataset::SearchResults
   fmt::print(
       "{{\"instruction_set\": \"{}\", \"effort\": {}, \"recall\": {:.4f}, \"unmatched_recall\": "
       "{:.3f}, "
-      "\"share_below_half\": {:.3f}, \"missing_best_share\": {:.3f}, \"cpu_us\": {:.2f}, "
+      "\"share_below_half\": {:.3f}, \"missing_best_share\": {:.4f}, \"cpu_us\": {:.2f}, "
       "\"slowest_pass_cpu_us\": {:.2f}, "
       "\"distances\": {:.0f}, \"hops\": {:.1f}}}\n",
       simd::get_instruction_set_name(simd::get_instruction_set()), query.effort,

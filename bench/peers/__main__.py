@@ -89,6 +89,8 @@ def main() -> None:
     ]
     summary: dict[str, object] = {"row_count": workload.row_count, "peers_not_run": errors}
     if rounds:
+        quality = json.loads(workload.default_quality_path.read_text())
+        summary["default_recall_and_missing_share"] = quality
         summary |= summarize_rounds(rounds)
     details: dict[str, object] = {"hot_rounds": rounds}
     if not arguments.skip_cold:

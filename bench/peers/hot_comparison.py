@@ -12,8 +12,8 @@ from peers.measure_peer import Measurement
 from peers.workload import MIN_POINT_SECONDS, TARGET_RECALLS, Workload
 
 KESTREL = "kestrel"
-# The suffix of the result keys for each recall.
-RECALL_SUFFIXES = dict(zip(TARGET_RECALLS, ("", "_at_recall_98"), strict=True))
+# The suffixes of the result keys for TARGET_RECALLS, and for the quality of the default settings.
+QUALITY_SUFFIXES = ("", "_at_recall_98", "_at_default")
 
 # By the name of an index and its settings.
 Round = dict[str, Measurement]
@@ -44,20 +44,26 @@ def build_kestrel(workload: Workload) -> None:
 
 
 def measure_kestrel(workload: Workload, instruction_sets: list[str]) -> Round:
-    load, *points = run_kestrel(
-        workload,
+    options = [
         f"--queries={len(workload.queries)}",
         f"--instruction-set={','.join(instruction_sets)}",
-        f"--target-recalls={','.join(map(str, TARGET_RECALLS))}",
         f"--min-seconds={MIN_POINT_SECONDS}",
-    )
+    ]
+    recalls = ",".join(map(str, TARGET_RECALLS))
+    load, *points = run_kestrel(workload, *options, f"--target-recalls={recalls}")
+    _, *defaults = run_kestrel(workload, *options, "--efforts=1")
+    quality = [defaults[0]["recall"], defaults[0]["missing_best_share"]]
+    workload.default_quality_path.write_text(json.dumps(quality))
     return {
         f"{KESTREL} {instruction_set}": {
             "cpu_us": [
-                point["cpu_us"] if point["recall"] >= recall else None
-                for recall, point in zip(
-                    TARGET_RECALLS, points[rank * len(TARGET_RECALLS) :], strict=False
-                )
+                *(
+                    point["cpu_us"] if point["recall"] >= recall else None
+                    for recall, point in zip(
+                        TARGET_RECALLS, points[rank * len(TARGET_RECALLS) :], strict=False
+                    )
+                ),
+                defaults[rank]["cpu_us"],
             ],
             "memory_bytes_per_row": load["memory_bytes_per_row"],
             "build_core_us_per_row": float((workload.directory / "kestrel.build_time").read_text()),
@@ -105,7 +111,7 @@ def measure_round(workload: Workload, peers: list[PeerBuild], instruction_sets: 
 def summarize_rounds(rounds: list[Round]) -> dict[str, object]:
     """Return each round's times, and its ratio to the peer setting with the lowest median time."""
     summary: dict[str, object] = {}
-    for rank, suffix in enumerate(RECALL_SUFFIXES.values()):
+    for rank, suffix in enumerate(QUALITY_SUFFIXES):
         times = {
             label: [round(result[label]["cpu_us"][rank] or 0, 1) for result in rounds]
             for label, measurement in rounds[0].items()

@@ -4,6 +4,7 @@ Each function imports its own library: peers run in separate processes, because 
 runtimes conflict and one of them needs another interpreter.
 """
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +21,8 @@ Search = Callable[[Vectors, int, int], Any]
 
 DIMENSION = 64
 BUILD_BEAM_WIDTH = 128
+# An index of lists has this many per unit of its "degree", and searches `beam_width` of them.
+LISTS_PER_DEGREE = 64
 
 
 @dataclass(frozen=True)
@@ -99,6 +102,64 @@ def open_faiss(workload: Workload, path: Path, encoding: str) -> Search:
     return search_batch
 
 
+def build_faiss_lists(workload: Workload, path: Path, degree: int) -> None:
+    import faiss
+
+    faiss.omp_set_num_threads(workload.thread_count)
+    layout = f"IVF{LISTS_PER_DEGREE * degree},PQ32x4fsr,Refine(SQfp16)"
+    index: Any = faiss.index_factory(DIMENSION, layout)
+    index.train(np.ascontiguousarray(workload.base[:: 1 + len(workload.base) // 300_000]))
+    index.add(workload.base)
+    faiss.write_index(index, str(path))
+
+
+def open_faiss_lists(workload: Workload, path: Path, encoding: str) -> Search:
+    import faiss
+
+    faiss.omp_set_num_threads(1)
+    index: Any = faiss.read_index(str(path))
+    index.k_factor = int(encoding.removeprefix("rerank-")) / workload.max_result_count
+
+    # One call per query, because a batch would share the reads of a list.
+    def search_batch(queries: Vectors, _result_count: int, beam_width: int) -> Any:
+        faiss.extract_index_ivf(index).nprobe = beam_width
+        return [index.search(query[None], workload.max_result_count)[1][0] for query in queries]
+
+    return search_batch
+
+
+def build_scann(workload: Workload, path: Path, degree: int) -> None:
+    from scann.scann_ops.py import scann_ops_pybind
+
+    builder = scann_ops_pybind.builder(np.array(workload.base), 10, "dot_product")
+    builder.set_n_training_threads(workload.thread_count)
+    builder.tree(
+        LISTS_PER_DEGREE * degree,
+        10,
+        training_sample_size=300_000,
+        spherical=True,
+        quantize_centroids=True,
+        soar_lambda=1.5,
+    )
+    path.mkdir(exist_ok=True)
+    index = builder.score_ah(2, anisotropic_quantization_threshold=0.2).reorder(100).build()
+    index.serialize(str(path.resolve()))
+
+
+def open_scann(workload: Workload, path: Path, encoding: str) -> Search:
+    from scann.scann_ops.py import scann_ops_pybind
+
+    index = scann_ops_pybind.load_searcher(str(path.resolve()))
+    rerank_count = int(encoding.removeprefix("rerank-"))
+    result_count = workload.max_result_count
+
+    # One call per query, because a batch would share the reads of a list.
+    def search_batch(queries: Vectors, _result_count: int, beam_width: int) -> Any:
+        return [index.search(query, result_count, rerank_count, beam_width)[0] for query in queries]
+
+    return search_batch
+
+
 def build_usearch(workload: Workload, path: Path, degree: int) -> None:
     from usearch.index import Index
 
@@ -154,6 +215,17 @@ def open_svs(workload: Workload, path: Path, encoding: str) -> Search:
     index = svs.Vamana(str(path / "config"), graph_loader, data_loader, svs.L2, query_type)
     (path / "base.hvecs").unlink(missing_ok=True)
 
+    def time_prefetching(setting: tuple[int, int]) -> float:
+        parameters = index.search_parameters
+        parameters.prefetch_lookahead, parameters.prefetch_step = setting
+        index.search_parameters = parameters
+        index.search_window_size = 100
+        start_time = time.process_time()
+        index.search(encode_queries(workload.queries), 10)
+        return time.process_time() - start_time
+
+    time_prefetching(min([(1, 1), (4, 1), (8, 2), (16, 4), (32, 1)], key=time_prefetching))
+
     def search_batch(queries: Vectors, result_count: int, beam_width: int) -> Any:
         index.search_window_size = beam_width
         return index.search(encode_queries(queries), result_count)[0]
@@ -208,6 +280,8 @@ def open_glassppy(workload: Workload, path: Path, _encoding: str) -> Search:
 PEERS = {
     "hnswlib": Peer(build_hnswlib, open_hnswlib, ("FP32",)),
     "faiss": Peer(build_faiss, open_faiss, ("SQ8", "SQ8+FP32")),
+    "faiss-lists": Peer(build_faiss_lists, open_faiss_lists, ("rerank-150", "rerank-400")),
+    "scann": Peer(build_scann, open_scann, ("rerank-150", "rerank-400")),
     "usearch": Peer(build_usearch, open_usearch, ("int8",)),
     "svs": Peer(build_svs, open_svs, ("int8", "float16")),
     "glass": Peer(build_glass, open_glass, ("SQ8U+FP16", "SQ4U+FP16")),

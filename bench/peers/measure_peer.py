@@ -15,10 +15,13 @@ from peers.workload import MIN_POINT_SECONDS, RESULT_LIMIT, TARGET_RECALLS, Work
 
 # Steps of about 2%.
 BEAM_WIDTHS = sorted({round(RESULT_LIMIT * 1.02**step) for step in range(235)})
+# Fewer misses than this share are too rare to compare.
+MIN_MISSING_SHARE = 0.001
 
 
 class Measurement(TypedDict):
-    # One per target recall, at the cheapest setting that reaches it. None if no setting does.
+    # One per target recall and one for the quality of Kestrel's defaults, at the cheapest setting
+    # that reaches it. None if no setting does.
     cpu_us: list[float | None]
     memory_bytes_per_row: float
     build_core_us_per_row: float
@@ -40,20 +43,26 @@ def build_peer_once(workload: Workload, name: str, degree: int) -> float:
 
 
 def measure_peer(workload: Workload, name: str, degree: int, encoding: str) -> Measurement:
-    # This many rows always hold enough products, and leave a rerank some choice. Grouping them is
-    # not timed.
-    max_result_count = RESULT_LIMIT * (workload.max_photo_count + 1)
     initial_memory_bytes = get_anonymous_memory_bytes()
     index_path = workload.directory / f"{name}-{degree}.index"
     search = PEERS[name].open_index(workload, index_path, encoding)
     memory_bytes = get_anonymous_memory_bytes() - initial_memory_bytes
 
     def search_all(beam_width: int) -> Any:
-        return search(workload.queries, min(beam_width, max_result_count), beam_width)
+        # Grouping the rows by product is not timed.
+        return search(workload.queries, min(beam_width, workload.max_result_count), beam_width)
 
     @cache
-    def compute_recall(beam_width: int) -> float:
-        return workload.compute_recall(np.asarray(search_all(beam_width)))
+    def measure_quality(beam_width: int) -> tuple[float, float]:
+        rows = np.asarray(search_all(beam_width))
+        return workload.compute_recall(rows), workload.compute_missing_best_share(rows)
+
+    def find_rank(min_recall: float, max_missing_share: float) -> int:
+        def is_sufficient(beam_width: int) -> bool:
+            recall, missing_share = measure_quality(beam_width)
+            return recall >= min_recall and missing_share <= max_missing_share
+
+        return bisect.bisect_left(BEAM_WIDTHS, True, key=is_sufficient)
 
     def measure_cpu_us(beam_width: int) -> float:
         start_time = time.process_time()
@@ -65,7 +74,9 @@ def measure_peer(workload: Workload, name: str, degree: int, encoding: str) -> M
 
     ranks_path = workload.directory / f"{name}-{degree}-{encoding}.beam_ranks"
     if not ranks_path.exists():
-        ranks = [bisect.bisect_left(BEAM_WIDTHS, r, key=compute_recall) for r in TARGET_RECALLS]
+        recall, missing_share = json.loads(workload.default_quality_path.read_text())
+        ranks = [find_rank(target_recall, 1) for target_recall in TARGET_RECALLS]
+        ranks.append(find_rank(recall, max(missing_share, MIN_MISSING_SHARE)))
         ranks_path.write_text(json.dumps(ranks))
     return {
         "cpu_us": [

@@ -42,6 +42,16 @@ class Workload:
     def max_photo_count(self) -> int:
         return int(np.unique(self.product_ids, return_counts=True)[1].max())
 
+    @property
+    def max_result_count(self) -> int:
+        """This many rows always hold enough products, and leave a rerank some choice."""
+        return RESULT_LIMIT * (self.max_photo_count + 1)
+
+    @property
+    def default_quality_path(self) -> Path:
+        """Holds the recall and the share of missing best matches of Kestrel's defaults."""
+        return self.directory / "default_quality.json"
+
     def get_dataset_options(self) -> list[str]:
         """Return the options with which a C++ benchmark reads these rows and queries."""
         return [
@@ -49,6 +59,13 @@ class Workload:
             f"--rows={self.row_count}",
             "--query-seed=0",
         ]
+
+    def compute_missing_best_share(self, row_indexes: NDArray[Any]) -> float:
+        """Return the share of the queries whose rows lack the best match. Ties count."""
+        best_scores = read_matrix(self.directory / "truth_scores.fbin", np.float32)[:, 0]
+        rows = row_indexes.astype(np.int64).clip(0, len(self.base) - 1)
+        scores = np.einsum("qrd,qd->qr", self.base[rows], self.queries)
+        return float(np.mean(scores.max(axis=1) < best_scores - 1e-4))
 
     def compute_recall(self, row_indexes: NDArray[Any]) -> float:
         """Score the first RESULT_LIMIT distinct products among each query's ranked rows.
