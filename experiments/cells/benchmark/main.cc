@@ -33,6 +33,7 @@ struct Options {
   std::vector<std::string> mode_names = kModeNames;
   std::vector<double> miss_scales = {1};
   CalibrationOptions calibration;
+  std::size_t first_trial = 0;
   std::size_t timed_count = 0;
   std::size_t proof_count = 64;
 };
@@ -132,8 +133,8 @@ class Benchmark {
   // All designs share the queries that the first one has made.
   void prepare_queries(const Design& index) {
     for (const std::string& name : options_.class_names) {
-      PreparedClass prepared{
-          make_query_class(name, corpus_, index, options_.directory, measurement_.thread_count)};
+      PreparedClass prepared{make_query_class(name, corpus_, index, options_.directory,
+                                              options_.first_trial, measurement_.thread_count)};
       if (prepared.query_class.cases.empty()) continue;
       std::ranges::transform(prepared.query_class.cases, std::back_inserter(prepared.seeds),
                              QueryClass::make_collector);
@@ -266,6 +267,7 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.0, 50.0));
   app.add_option("--stored-probes", options.calibration.stored_count);
   app.add_option("--far-probes", options.calibration.far_count);
+  app.add_option("--first-trial", options.first_trial, "See benchmark/query_classes.h");
   app.add_option("--timed-queries", options.timed_count, "See benchmark/measurement.h");
   app.add_option("--proof-queries", options.proof_count, "The query count of the exact modes")
       ->check(CLI::PositiveNumber);

@@ -75,8 +75,8 @@ class CaseFactory {
     if (name.starts_with("neighbor")) {
       result.own_vector = result.vector;
       result.seed_scores = compute_scores(corpus_.data, result.vector, search_exactly(result));
-      result.vector =
-          corpus_.neighbor_queries[trial * corpus_.neighbor_queries.size() / get_trial_count()];
+      result.vector = corpus_.neighbor_queries[trial % get_trial_count() *
+                                               corpus_.neighbor_queries.size() / get_trial_count()];
     }
     std::optional<ProductId> match_id;
     if (name == "planted" || name == "shifted") {
@@ -190,15 +190,17 @@ Scores compute_scores(const dataset::Dataset& data, const Vector& query,
 }
 
 QueryClass make_query_class(const std::string& name, const Corpus& corpus, const Design& index,
-                            const Path& directory, std::size_t thread_count) {
+                            const Path& directory, std::size_t first_trial,
+                            std::size_t thread_count) {
   constexpr std::size_t kVerifiedCount = 16;
   QueryClass result{name};
   set_filter(index.get_set(), result);
-  result.cases = load_cached_array(directory / ("class-" + name), [&] {
+  result.cases = load_cached_array(directory / fmt::format("class-{}-{}", name, first_trial), [&] {
     const CaseFactory factory(corpus, index, result);
     std::vector<std::optional<QueryCase>> trials(factory.get_trial_count());
-    run_in_parallel(thread_count, trials.size(), 1,
-                    [&](auto trial, auto, auto) { trials[trial] = factory.make_case(trial); });
+    run_in_parallel(thread_count, trials.size(), 1, [&](auto trial, auto, auto) {
+      trials[trial] = factory.make_case(first_trial + trial);
+    });
     std::vector<QueryCase> cases;
     for (const auto& trial : trials) {
       if (trial) cases.push_back(*trial);

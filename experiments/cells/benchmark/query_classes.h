@@ -34,9 +34,11 @@ struct QueryClass {
 std::vector<std::string> list_class_names();
 
 // Computes the exact results with `index`, and aborts unless brute force confirms the first few.
-// Caches them in `directory`. A class that the corpus lacks has no cases.
+// Caches them in `directory`. A class that the corpus lacks has no cases. `first_trial` selects
+// other queries, for figures on those that no parameter was tuned with.
 QueryClass make_query_class(const std::string& name, const Corpus& corpus, const Design& index,
-                            const Path& directory, std::size_t thread_count);
+                            const Path& directory, std::size_t first_trial,
+                            std::size_t thread_count);
 
 // Returns the scores of `hits`, computed anew in float32 unless a hit is a seed.
 Scores compute_scores(const dataset::Dataset& data, const Vector& query,

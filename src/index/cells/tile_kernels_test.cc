@@ -39,9 +39,11 @@ TEST_P(TileKernelsTest, CenterSelectionEqualsThePortableOne) {
       centers.resize(kernels.select_centers(query, centroids.data(), indexes.data(), count,
                                             {0.6F, 1.2F, 1.1F}, centers.data()));
       std::vector<std::pair<float, std::uint32_t>> pairs;
+      pairs.reserve(centers.size());
       for (const RankedCenter center : centers)
         pairs.emplace_back(center.squared_distance, center.index);
       return pairs;
+      pairs.reserve(centers.size());
     };
     const auto expected = select_with(kPortableTileKernels);
     ASSERT_EQ(select_with(kernels_), expected) << "count=" << count;
