@@ -40,6 +40,8 @@ are single runs on a loaded machine, and show only large effects.
 - [recall-suite](recall-suite.md): Measuring recall on many data shapes
 - [recall-monitor](recall-monitor.md): Recall that a cluster measures itself
 - [cell-design](cell-design.md): Cells with short codes and true bounds
+- [cell-calibration](cell-calibration.md): One calibrator for both tiers: probes without searches, the joint rule, gaps and outliers
+- [cell-speed](cell-speed.md): The speed of the cell scan, and the hot index against SVS, ScaNN and Faiss
 - [hot-cells](hot-cells.md): Cells in the hot index
 - [best-match-radius](best-match-radius.md): The radius of the search for the best match
 - [best-match-round](best-match-round.md): One round for the best match

@@ -5,7 +5,7 @@
 The search for the best match was nearly all of release 0.4.0's CPU time at production density, and the
 cold tier missed outliers. A graph distance costs about 50 ns and a scanned code 1 to 3 ns, so wide
 searches should scan. Two studies proposed different structures: k-means cells in the order of their
-gap, and k-d blocks with exact boxes. `experiments/cells` has both, and a third that grew out of the first.
+gap, and k-d blocks with exact boxes. A prototype had both, and a third that grew out of the first.
 
 ## Decision
 
@@ -251,58 +251,19 @@ and under 1% of the codes survive the signs anyway.
 High quantiles of 2,048 probes are noisy. And a calibration covers only the kinds of query that it has probes for. Queries between a product and a
 dense cluster of lookalikes have none yet, and were not measured.
 
-## Plan for the search core
+## What followed
 
-Nothing in this section is built or measured.
+The cones became the library `src/index/cells`, which both tiers use. `experiments/cells` keeps the
+boxes and the benchmark. The figures above are those of the prototype: [cell-calibration](cell-calibration.md)
+replaces its probes and its rule for cells, and [cell-speed](cell-speed.md) its scan.
 
-### Searches
+| Planned | Built |
+|---|---|
+| A column per attribute, by slot | None: attribute values change, and are kept by row. A slot has only its owner, and `SlotFilter` is a hook that only the benchmark uses |
+| Widening a tile for a photo that joins a node | Built, then deleted. The hot tier gives such a node a second slot |
+| Cold signs without a node per slot | The nodes of a cell have consecutive numbers, so 12 bytes per cell replace 4 per node |
+| Outliers that only true bounds exclude | They have a wider gap, and uploads can become outliers |
 
-1. The plain search finds the hits. The round for the best match runs the scan with `first_hit` factors.
-   Its request carries the two base distances of the own partition.
-2. `exact_first_hit` and `exact` run the same scan with `kExactRule`. So does every search of an index with
-   fewer than about 30,000 nodes, which then needs no calibration and reports a proof.
-3. Under a filter the planner scores lists below about 30,000 nodes, scans the column below 0.3%, and
-   tests the column in place of the codes below 3%. It walks the graph only if that is cheaper.
-4. To reach 2 times the plain search, count a planted probe as found if the plain search finds it. The
-   graph alone finds 94% of them on `dense-750m`, and 99% on `dense-trained-750m`. Keep
-   `sufficient_best_score`, which skips the round for a clear match; the benchmark never skips it.
-5. Routing keeps its boundaries, with a factor from the same probes as a sixth stage.
-
-### Files
-
-| | Hot snapshot, version 4 | Cold segment, version 3 |
-|---|---|---|
-| Cells | Groups, centroids, extents and tiles as in `cone_data.h` | Today's cells and 16-bit means, which are the origin of the codes. An extent replaces sections 10 and 11 |
-| Signs | New, 2.6 B per image | Section 0, transposed into tiles. A slot's rank gives its node, so there is no index |
-| Node of a slot | 1.3 B per image. Numbering built nodes in slot order saves it | |
-| Owner | 2 bytes per slot, or 4 above 65,535 merchants; one value stands for several owners | Today's tags |
-| Attributes | A section per declared column, by slot: a type, a width of 1 or 2 bytes, bucket limits, then values. One value means that the node's rows differ, and always passes. Rows hold the exact values | The same, with the exact values in the pages |
-| Stop rule | Two `HitRule`s in the header | They replace `ScanWidths` |
-| B per image | 146.8 + 4.1 + 0.6 = 151.5; 150.2 in slot order | 32.8 + about 0.3 |
-
-Cold rows should keep their order by similarity, which pages and edges need, so their tiles get looser
-bounds than those measured. Whether cold signs in the trained basis behave as these do is open.
-
-**Old files.** A hot node derives the cells from the node vectors and photos while it loads. A cold node
-keeps the file's cells and signs, and reads each page once for the true radii and cosines, as
-`segment_v1.cc` does. It has no groups of outliers until a rebuild. Both calibrate at load, and use
-the factors of another partition meanwhile. A hot tier at capacity needs 3% more memory.
-
-**Uploads.** `append_node` finds a near cell, and fills its last tile or links an extent an eighth of its
-size. For concurrent readers the writer must widen the bounds, write the signs and columns, and then
-publish `node_count` or `next_extent` by a release store. Readers load the count first and mask later slots.
-A photo that joins a node widens that node's tile, or gets a second slot. Eviction sets `kNoNode`.
-An index rebuilds its cells in the background when it has doubled, and scans all nodes while it has none.
-
-**What it deletes.** In `hot`: the match walk and its layer scans, the match effort, and `region_lists`. In
-`cold`: `cell_frontier`, `extent_builder`, `scan_width`, the sign stage and match scan of `code_scanner`, and
-`calibration`. In `common`: `planted_matches`. In routing: the exact route of a calibrated search.
-
-### Work packages
-
-| Package | Files | First step |
-|---|---|---|
-| 1. Cells and calibrator | New `index/cells`; `index/simd`; `index/common`, except the filter | Move `cones`, `stop_rule` and `calibration`. Turn `NodeScorer` into an interface for the tiers, and land it at once. Then joint probes, and probes beside clusters |
-| 2. Hot tier | `index/hot`, `index/graph`, its format page and golden file | Derive cells at load, behind `kBestMatch`. Then uploads, eviction and version 4. Try the L2 prefetch in the walk |
-| 3. Cold tier | `index/cold`, its format page and golden file | Extents for today's cells, with the tests of both known issues. Then the hits on the same scan, and version 3 |
-| 4. Requests and evidence | `cluster/proto`, `cluster/routing`, `roles`, `index/common/row_filter.h`, `bench`, `docs` | `accuracy`, the base distances and one compiled filter. Then property tests, the audit and the cost check |
+Readers take no lock beside the one writer. Bounds only widen and a slot's node is stored last, so
+any mix of old and new bytes is valid for the nodes that a search must find. Vector loads cannot be
+declared atomic, so the writer's stores of signs and bounds are hidden from ThreadSanitizer.
