@@ -26,6 +26,8 @@ constexpr long kMinBytesPerSecond = 1024;
 constexpr long kStallTimeoutSeconds = 20;
 // CompleteMultipartUpload can send only white space for minutes.
 constexpr long kCompletionTimeoutSeconds = 600;
+// A minute of the 30 that commands and builders allow.
+constexpr int kCompletionRetryDivisor = 30;
 constexpr long kKeepAliveSeconds = 3;
 constexpr long kTransferBufferBytes = 512 << 10;
 constexpr curl_off_t kMaxRetryAfterSeconds = 300;
@@ -191,7 +193,11 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   const std::string request_kind =
       fmt::format("{} {} {}", request.method, request.byte_range.empty() ? "whole" : "range",
                   Path(request.key).parent_path().string());
-  const Status status = retry_request(options_.retry_timeout, run_attempt, {}, request_kind);
+  const Clock::duration timeout =
+      options_.retry_timeout / (request.is_completion ? kCompletionRetryDivisor : 1);
+  Status status = retry_request(timeout, run_attempt, {}, request_kind);
+  if (absl::IsUnavailable(status) && timeout < options_.retry_timeout)
+    status = absl::AbortedError(status.message());
   const std::lock_guard lock(mutex_);
   idle_handles_.push_back(std::move(handle));
   RETURN_IF_ERROR(status);

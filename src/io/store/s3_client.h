@@ -21,6 +21,9 @@ struct S3Request {
   std::string_view body;
   std::string byte_range;  // "FIRST-LAST", or empty for the whole object.
   bool is_create_only = false;
+  // Of a multipart upload. A server can refuse that for good with a transient error, so its retries
+  // end sooner, and with kAborted.
+  bool is_completion = false;
 };
 
 struct S3Response {
@@ -37,6 +40,7 @@ class S3Client {
   // Retries transient failures; see StoreOptions::retry_timeout. The server verifies the checksums
   // of every body. Returns kAborted if the server has forgotten a multipart upload.
   Result<S3Response> send_request(const S3Request& request);
+  Clock::duration get_retry_timeout() const { return options_.retry_timeout; }
 
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;

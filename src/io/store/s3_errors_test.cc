@@ -199,6 +199,23 @@ TEST_F(S3ErrorsTest, CompletionWithALostResponseRepeatsTheUpload) {
   EXPECT_OK(put_two_parts());
 }
 
+TEST_F(S3ErrorsTest, CompletionThatKeepsFailingRepeatsTheUpload) {
+  // The three attempts that every request gets take longer than a thirtieth of this.
+  store =
+      open_object_store({.url = fmt::format("http://127.0.0.1:{}/bucket/prefix", server.get_port()),
+                         .credentials_file = directory.get_path() / "credentials",
+                         .retry_timeout = std::chrono::seconds(6)})
+          .value();
+  accept_two_parts();
+  add_response(make_s3_error(503, "SlowDownWrite"), 3);
+  add_response({204});
+  add_response(make_listing("other"));
+  accept_two_parts();
+  add_response({200, "<CompleteMultipartUploadResult/>"});
+  EXPECT_OK(put_two_parts());
+  EXPECT_THAT(get_request_lines(), testing::Contains("DELETE /bucket/prefix/key?uploadId=7"));
+}
+
 TEST_F(S3ErrorsTest, CompletionWithALostResponseAcceptsOnlyAnEqualObject) {
   for (const char stored_byte : {'x', 'y'}) {
     accept_two_parts();

@@ -13,7 +13,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr int kMaxMultipartAttemptCount = 3;
+constexpr int kMinMultipartAttemptCount = 3;
 constexpr int kMaxProbeRoundCount = 8;
 
 std::string format_part_list(const std::vector<std::string>& etags) {
@@ -165,13 +165,14 @@ class S3Store final : public ObjectStore {
       ASSIGN_OR_RETURN(const std::string bytes, read_part(0, size_bytes));
       return client_->send_request({"PUT", full_key, {}, bytes}).status();
     }
+    const Deadline retry_deadline = Clock::now() + client_->get_retry_timeout();
     // The server forgets an upload whose completion succeeded, also if the response was lost.
     for (int attempt_count = 1;; ++attempt_count) {
       Status status = upload_multipart_object(full_key, size_bytes, read_part);
       if (!absl::IsAborted(status)) return status;
       ASSIGN_OR_RETURN(const bool is_stored, has_contents(key, size_bytes, read_part));
       if (is_stored) return {};
-      if (attempt_count == kMaxMultipartAttemptCount) {
+      if (attempt_count >= kMinMultipartAttemptCount && Clock::now() >= retry_deadline) {
         return absl::UnavailableError(status.message());
       }
     }
@@ -222,9 +223,12 @@ class S3Store final : public ObjectStore {
     };
     RETURN_IF_ERROR(transfer_parts(kUploadThreadCount, size_bytes, upload_part));
     const std::string part_list = format_part_list(etags);
-    return request_document({"POST", full_key, {{"uploadId", upload_id}}, part_list},
-                            "CompleteMultipartUploadResult")
-        .status();
+    const S3Request completion{.method = "POST",
+                               .key = full_key,
+                               .parameters = {{"uploadId", upload_id}},
+                               .body = part_list,
+                               .is_completion = true};
+    return request_document(completion, "CompleteMultipartUploadResult").status();
   }
 
   const std::shared_ptr<S3Client> client_;
