@@ -17,7 +17,7 @@ def read_samples(path: Path) -> list[Sample]:
     content = path.read_bytes()
     lines = (gzip.decompress(content) if path.suffix == ".gz" else content).split(b"\n")
     # The last line is empty, or is still being written.
-    return [json.loads(line) for line in lines[:-1]]
+    return [json.loads(line) for line in lines[:-1] if line]
 
 
 def compute_rates(samples: list[Sample], start_s: float, end_s: float) -> Sample:

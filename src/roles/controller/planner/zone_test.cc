@@ -120,7 +120,7 @@ TEST_F(ZoneTest, SmallZoneHoldsWhatFitsAndCostsNoReplicaOrCapacity) {
   EXPECT_GT(count_partitions_in_one_zone(), 0);
   const Machine& small = machines.at("machine-4");
   EXPECT_GT(small.memory_bytes[kHot] + small.memory_bytes[kCold], 0.75 * (8ULL << 30));
-  EXPECT_NEAR(current.hot_capacity_rows(), capacity_rows, capacity_rows / 100);
+  EXPECT_NEAR(current.hot_capacity_rows(), capacity_rows, capacity_rows / 100.0);
   expect_stable_placement();
 }
 
