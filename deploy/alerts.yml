@@ -205,6 +205,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log holds {{ $value | humanize }} versions. Versioned uploads stop at 41.25M."
+      - alert: KestrelBackupOld
+        expr: max(kestrel_last_backup_age_seconds) > 2 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup is {{ $value | humanizeDuration }} old."
       - alert: KestrelDiskSpaceLow
         expr: max by (node) (kestrel_node_disk_free_bytes) < 10e9
         for: 5m

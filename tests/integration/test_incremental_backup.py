@@ -11,6 +11,7 @@ from tests.harness.polling import wait_until
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
 from tests.integration.test_import_state import hold_import, make_old_image, write_options
+from tests.integration.test_metrics import scrape_metrics
 from tests.integration.test_site_loss import wait_for_metric
 
 COLD_IMAGES = make_images(range(2000))
@@ -20,6 +21,10 @@ LATER_IMAGES = make_images(range(3000, 3015))
 
 def get_total_bytes(directory):
     return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
+def get_backup_age_s(cluster):
+    return scrape_metrics(cluster.gateway)["last_backup_age_seconds"]
 
 
 def add_backup(cluster, *options):
@@ -39,16 +44,19 @@ def read_log_time(gateway):
 def test_small_change_adds_few_bytes_and_each_backup_restores_alone(cluster, tmp_path):
     location = tmp_path / "backups"
     fill_tiers(cluster, COLD_IMAGES, HOT_IMAGES)
+    assert get_backup_age_s(cluster) == -1
     first_position = add_backup(cluster, location)
     full_bytes = get_total_bytes(location)
     cluster.gateway.upload_images(LATER_IMAGES)
     cluster.gateway.delete_images(range(15))
     add_backup(cluster, location)
     assert get_total_bytes(location) - full_bytes < 0.05 * full_bytes
+    wait_until(lambda: 0 <= get_backup_age_s(cluster) < 60, "a recent backup")
     cluster.stop_cluster()
 
     with prepare_restored_cluster(tmp_path / "newest", "--input", location) as restored:
         assert restored.gateway.count_images() == (1015, 1985)
+        assert get_backup_age_s(restored) == -1
     restored = prepare_empty_cluster(tmp_path / "first")
     with pytest.raises(RuntimeError, match=rf"positions \d+, {first_position}, and none"):
         restored.run_cli("restore", "--input", location, "--to-position", first_position + 1)

@@ -58,6 +58,11 @@ void add_manifest_samples(const pb::Manifest& manifest, std::uint64_t uploaded_i
                     "Running and queued builds.");
   output.add_sample("oldest_build_age_seconds", (now_ms - oldest_start_ms) / 1000.0,
                     "Age of the oldest running build.");
+  const TimeMs backup_time_ms = manifest.last_backup_time_ms();
+  output.add_sample(
+      "last_backup_age_seconds",
+      backup_time_ms == 0 ? -1 : std::max<TimeMs>(now_ms - backup_time_ms, 0) / 1000.0,
+      "Age of the newest backup, or -1 before the first.");
   output.add_sample("hot_capacity_images", manifest.hot_capacity_rows(),
                     "Images that the hot tier can hold.");
   output.add_sample("hot_headroom_images", limit - std::min(limit, uploaded_image_count),

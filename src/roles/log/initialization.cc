@@ -70,6 +70,7 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
   next.clear_controller();
   next.clear_jobs();
   next.clear_pins();
+  next.clear_last_backup_time_ms();
   // An import that had not committed is aborted.
   next.clear_pending_import();
   next.clear_import_preparation();

@@ -1,6 +1,7 @@
 #include "tools/backup/backup.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
 #include "base/secrets.h"
@@ -8,6 +9,7 @@
 #include "cluster/archive/checkpoint_needs.h"
 #include "cluster/archive/markers.h"
 #include "cluster/log_client/log_client.h"
+#include "cluster/manifest/feature_level.h"
 #include "io/store/content_claim.h"
 #include "tools/backup/backup_series.h"
 #include "tools/backup/build_objects.h"
@@ -121,6 +123,18 @@ Status publish_backup(store::ObjectStore& output, const pb::BackupDescriptor& de
   return status;
 }
 
+// The backup is complete, so a failure only leaves its metric behind.
+void record_backup_time(LogClient& client, TimeMs time_ms) {
+  const auto set_time = [&](pb::ManifestUpdate& update) {
+    pb::Manifest& next = *update.mutable_manifest();
+    if (next.feature_level() >= manifest::kCheckpointLevel)
+      next.set_last_backup_time_ms(std::max(next.last_backup_time_ms(), time_ms));
+    return Status();
+  };
+  const Status status = client.update_manifest(set_time, make_deadline(kLogTimeout)).status();
+  if (!status.ok()) spdlog::warn("cannot record the backup's time: {}", get_message(status));
+}
+
 Result<BackupResult> write_backup(const config::ClusterContext& cluster, LogClient& client,
                                   const std::shared_ptr<store::ObjectStore>& output,
                                   bool is_incremental) {
@@ -174,6 +188,7 @@ Result<BackupResult> create_backup(const config::ClusterContext& cluster,
   RETURN_IF_ERROR(check_store_unused(*output));
   ASSIGN_OR_RETURN(BackupResult result,
                    write_backup(cluster, client, output, options.is_incremental));
+  record_backup_time(client, result.descriptor.time_ms());
   if (options.keep_count == 0) return result;
   const auto read_needs = [&]() -> Result<pb::CheckpointNeeds> {
     ASSIGN_OR_RETURN(const auto latest, client.get_manifest(make_deadline(kLogTimeout)));
