@@ -313,3 +313,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [site-loss](site-loss.md): Restoring a lost site from its object store
 - [attribute-writes](attribute-writes.md): Attributes: the schema, merchants' values and versions
 - [request-tracing](request-tracing.md): From a request ID to the node that delayed the search
+- [incremental-backups](incremental-backups.md): Incremental backups, and going back to a position
