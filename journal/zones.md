@@ -18,6 +18,12 @@ controller waited for its 90 s timeout, and then paced the downloads.
 | Replica choice | Only the gateway's zone; a discount | Two thirds of the cost, which beats the jitter and loses to a queue. Reasoned, not measured. An extra attempt avoids the zone of the first |
 | Nodes that are down, in `zone_imbalance` | Count only ready ones | Count all. The problem would otherwise appear with every restart |
 
+## Result
+
+Measured once with the tester's script and `node.zone`: nine search machines, five log replicas and three gateways in network namespaces, on six cores of a busy machine, at 200 searches/s.
+Every partition spanned two zones. From 5 to 85 s after one was destroyed, 12 of 16,074 answers were partial, all within 0.4 s and for a cold timeout. In the first 1.1 s,
+70 searches timed out at the client, which had a gateway in that zone. Both replicas were back after 91 s, and no acknowledged image was lost.
+
 ## Declaring zones in a running cluster
 
 Simulated with the planner and 3B images on machines of 31 GiB. One machine got its zone every 40 s, one zone after another. Cells are the replicas that moved.
