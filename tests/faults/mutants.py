@@ -97,9 +97,9 @@ MUTATIONS = {
     ),
     "aborted_import_keeps_its_rules": Mutation(
         "src/cluster/log_client/log_state.cc",
-        "finish_staging(pending_import_id,",
+        "finish_staging(pending_import_id, *manifest, rules,",
         "if (staged_rules && !manifest->has_pending_import()) rules = *staged_rules;\n  "
-        "finish_staging(pending_import_id,",
+        "finish_staging(pending_import_id, *manifest, rules,",
         Violation.HIDDEN_ITEM_SHOWN,
         needs_import=True,
     ),
