@@ -54,6 +54,7 @@ AttributeMatcher::AttributeMatcher(const AttributeStore* store,
   line_planes_.insert(line_planes_.end(), excluded_planes_.begin(), excluded_planes_.end());
   for (const std::vector<Plane>& planes : alternative_planes_)
     line_planes_.insert(line_planes_.end(), planes.begin(), planes.end());
+  has_flag_tests_ = !line_planes_.empty() || !alternative_planes_.empty() || !may_columns_match_;
   for (const IntegerMatcher& matcher : integer_matchers_) matcher.append_line_planes(line_planes_);
 }
 
@@ -105,11 +106,13 @@ std::optional<bool> AttributeMatcher::match_replaced_values(std::uint32_t run_in
 
 void AttributeMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
   std::array<std::uint64_t, IntegerMatcher::kMaxBatchWordCount> candidates;
-  for (std::size_t index = 0; index < masks.size(); ++index) {
-    candidates[index] = masks[index];
-    masks[index] &= test_flag_planes(first_word + index);
+  std::ranges::copy(masks, candidates.begin());
+  if (has_flag_tests_) {
+    for (std::size_t index = 0; index < masks.size(); ++index)
+      masks[index] &= test_flag_planes(first_word + index);
   }
   for (const IntegerMatcher& matcher : integer_matchers_) matcher.filter_runs(first_word, masks);
+  if (!store_->has_changed_after(read_position_)) return;
   for (std::size_t index = 0; index < masks.size(); ++index) {
     const std::size_t word = first_word + index;
     for (std::uint64_t changed =
@@ -181,7 +184,8 @@ void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& ro
     const std::size_t end_word = last_run / kRunsPerWord + 1;
     for (std::size_t first = first_run / kRunsPerWord; first < end_word; first += masks.size()) {
       const std::size_t word_count = std::min(masks.size(), end_word - first);
-      for (std::size_t index = 0; index < word_count; ++index)
+      masks.fill(UINT64_MAX);
+      for (const std::size_t index : {std::size_t{0}, word_count - 1})
         masks[index] = mask_runs(first + index, first_run, last_run);
       filter_runs(first, {masks.data(), word_count});
       for (std::size_t index = 0; index < word_count; ++index) {
@@ -197,7 +201,7 @@ void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& ro
 }
 
 std::uint64_t AttributeMatcher::estimate_scan_ns(RowRange rows) const {
-  constexpr std::uint64_t kWordNs = 4;
+  constexpr std::uint64_t kWordNs = 2;
   const std::uint32_t covered_end = std::clamp(row_count_, rows.begin, rows.end);
   if (rows.begin == covered_end) return 0;
   std::uint64_t word_ns = kWordNs + line_planes_.size();

@@ -54,6 +54,7 @@ class AttributeMatcher {
   std::uint32_t row_count_;  // Later rows have no values at read_position_.
   bool matches_unset_;
   bool may_columns_match_ = true;
+  bool has_flag_tests_ = false;  // Otherwise every run passes test_flag_planes.
   // The photos of a product are tested in turn.
   mutable std::uint32_t last_run_index_ = UINT32_MAX;
   mutable bool does_last_run_match_ = false;

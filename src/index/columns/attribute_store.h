@@ -56,7 +56,7 @@ class AttributeStore {
   std::uint32_t get_row_count() const { return runs_.get_row_count(); }
   std::uint32_t get_max_row_count() const { return max_row_count_; }
   std::uint32_t get_run_count() const;
-  bool has_changed() const { return last_change_position_ > 0; }
+  bool has_changed_after(LogPosition position) const { return last_change_position_ > position; }
   // Defined for every row index.
   AttributeValues get_values(std::uint32_t row_index, LogPosition read_position) const;
   std::uint64_t get_memory_bytes() const;
@@ -67,7 +67,7 @@ class AttributeStore {
   // Returns those of 64 runs whose columns may hold changes after `read_position`. Call it after
   // reading the columns.
   std::uint64_t find_changed_runs(std::size_t word_index, LogPosition read_position) const {
-    if (last_change_position_ <= read_position) return 0;
+    if (!has_changed_after(read_position)) return 0;
     return history_flags_[word_index].load(std::memory_order_acquire);
   }
   // Returns the run's values at `read_position`, unless no later change has begun.

@@ -10,12 +10,32 @@ namespace {
 // A longer list of values is tested run by run.
 constexpr std::size_t kMaxRangeCount = 8;
 
-// The runs of a word whose higher bits equal those of a bound.
-struct Ties {
-  std::uint64_t with_min;
-  std::uint64_t with_max;
-  std::size_t mask_index;
-};
+// A comparison goes from the lowest bit up, a digit of this many planes at a time.
+constexpr std::size_t kDigitBits = 4;
+
+// Before, masks[i] has the runs whose lower bits are at least those of a bound. Afterwards that
+// includes the next digit, which is kDigit in the bound. A constant digit makes each plane cost one
+// instruction. `words` points to the digit's lowest plane in the first word's line.
+template <std::size_t kDigit>
+void compare_digit(const Word* words, std::span<std::uint64_t> masks) {
+  for (std::uint64_t& mask : masks) {
+    std::uint64_t runs = mask;
+    for (std::size_t plane = 0; plane < kDigitBits; ++plane) {
+      const std::uint64_t bits = words[plane].load(std::memory_order_acquire);
+      runs = (kDigit >> plane & 1) != 0 ? runs & bits : runs | bits;
+    }
+    mask = runs;
+    words += kPlanesPerLine;
+  }
+}
+
+template <std::size_t... kDigits>
+constexpr auto list_digit_comparisons(std::index_sequence<kDigits...> /*digits*/) {
+  return std::array{&compare_digit<kDigits>...};
+}
+
+constexpr auto kDigitComparisons =
+    list_digit_comparisons(std::make_index_sequence<1 << kDigitBits>());
 
 }  // namespace
 
@@ -49,50 +69,17 @@ void IntegerMatcher::add_range(std::int32_t min, std::int32_t max) {
   if (min < 0 && is_negative_.words != nullptr) add_magnitudes(~std::min(max, -1), ~min, true);
 }
 
-// Compares from the highest bits down. Only the words that still have ties need their next line,
-// and listing those costs no mispredicted branch.
-void IntegerMatcher::filter_range(const MagnitudeRange& range, std::size_t first_word,
-                                  std::span<std::uint64_t> masks) const {
-  const std::uint64_t has_min = range.min > 0 ? UINT64_MAX : 0;
-  const std::uint64_t has_max = range.max < (1U << bit_count_) - 1 ? UINT64_MAX : 0;
-  std::array<Ties, kMaxBatchWordCount> ties;
-  std::size_t tie_count = 0;
-  for (std::size_t index = 0; index < masks.size(); ++index) {
-    const std::uint64_t negative_runs = load_negative_runs(first_word + index);
-    masks[index] &= range.is_negative ? negative_runs : ~negative_runs;
-    ties[tie_count] = {masks[index] & has_min, masks[index] & has_max, index};
-    tie_count += (masks[index] & (has_min | has_max)) != 0 ? 1 : 0;
-  }
-  for (std::size_t line = lines_.size(); line-- > 0 && tie_count > 0;) {
-    const std::size_t first_bit = line * kPlanesPerLine;
-    const std::size_t plane_count = std::min<std::size_t>(kPlanesPerLine, bit_count_ - first_bit);
-    std::array<std::uint64_t, kPlanesPerLine> min_bits;
-    std::array<std::uint64_t, kPlanesPerLine> max_bits;
-    for (std::size_t plane = 0; plane < plane_count; ++plane) {
-      min_bits[plane] = -std::uint64_t{range.min >> (first_bit + plane) & 1};
-      max_bits[plane] = -std::uint64_t{range.max >> (first_bit + plane) & 1};
-    }
-    const Word* const words = lines_[line] + first_word * kPlanesPerLine;
-    const Word* const next_words = lines_[line - (line > 0 ? 1 : 0)] + first_word * kPlanesPerLine;
-    const std::size_t previous_count = std::exchange(tie_count, 0);
-    for (std::size_t rank = 0; rank < previous_count; ++rank) {
-      Ties tie = ties[rank];
-      const std::size_t offset = tie.mask_index * kPlanesPerLine;
-      std::uint64_t failed = 0;
-      for (std::size_t plane = plane_count; plane-- > 0;) {
-        const std::uint64_t bits = words[offset + plane].load(std::memory_order_acquire);
-        const std::uint64_t leaves_min = tie.with_min & (bits ^ min_bits[plane]);
-        const std::uint64_t leaves_max = tie.with_max & (bits ^ max_bits[plane]);
-        failed |= (leaves_min & min_bits[plane]) | (leaves_max & bits);
-        tie.with_min ^= leaves_min;
-        tie.with_max ^= leaves_max;
-      }
-      masks[tie.mask_index] &= ~failed;
-      const bool has_ties = ((tie.with_min | tie.with_max) & ~failed) != 0;
-      __builtin_prefetch((has_ties ? next_words : words) + offset);
-      ties[tie_count] = tie;
-      tie_count += has_ties ? 1 : 0;
-    }
+void IntegerMatcher::select_at_least(std::uint64_t bound, std::size_t first_word,
+                                     std::span<std::uint64_t> masks) const {
+  const bool is_reachable = bound >> bit_count_ == 0;
+  std::ranges::fill(masks, is_reachable ? UINT64_MAX : 0);
+  if (!is_reachable) return;
+  // Every run has at least the bound's trailing zeros.
+  for (std::size_t bit = std::countr_zero(bound) / kDigitBits * kDigitBits; bit < bit_count_;
+       bit += kDigitBits) {
+    const Word* const line = lines_[bit / kPlanesPerLine] + first_word * kPlanesPerLine;
+    kDigitComparisons[(bound >> bit) % kDigitComparisons.size()](line + bit % kPlanesPerLine,
+                                                                 masks);
   }
 }
 
@@ -114,15 +101,29 @@ bool IntegerMatcher::matches_run(std::uint32_t run_index) const {
 }
 
 void IntegerMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
-  std::array<std::uint64_t, kMaxBatchWordCount> candidates;
-  for (std::size_t index = 0; index < masks.size(); ++index)
-    candidates[index] = std::exchange(masks[index], 0) & is_set_.load_word(first_word + index);
-  for (const MagnitudeRange& range : ranges_) {
-    std::array<std::uint64_t, kMaxBatchWordCount> selected;
-    for (std::size_t index = 0; index < masks.size(); ++index) selected[index] = candidates[index];
-    filter_range(range, first_word, {selected.data(), masks.size()});
-    for (std::size_t index = 0; index < masks.size(); ++index) masks[index] |= selected[index];
+  const std::size_t word_count = masks.size();
+  std::array<std::uint64_t, kMaxBatchWordCount> selected;
+  std::array<std::uint64_t, kMaxBatchWordCount> from_min;
+  std::array<std::uint64_t, kMaxBatchWordCount> above_max;
+  std::fill_n(selected.begin(), word_count, 0);
+  // A batch's lines come from memory together, instead of digit by digit.
+  for (std::size_t index = 0; word_count > 1 && index < word_count; ++index) {
+    for (const Word* line : lines_)
+      __builtin_prefetch(line + (first_word + index) * kPlanesPerLine, 0, 2);
   }
+  for (const MagnitudeRange& range : ranges_) {
+    select_at_least(range.min, first_word, {from_min.data(), word_count});
+    select_at_least(std::uint64_t{range.max} + 1, first_word, {above_max.data(), word_count});
+    for (std::size_t index = 0; is_negative_.words != nullptr && index < word_count; ++index) {
+      const std::uint64_t negative_runs = is_negative_.load_word(first_word + index);
+      from_min[index] &= range.is_negative ? negative_runs : ~negative_runs;
+    }
+    for (std::size_t index = 0; index < word_count; ++index)
+      selected[index] |= from_min[index] & ~above_max[index];
+  }
+  const Plane is_set = is_set_;
+  for (std::size_t index = 0; index < word_count; ++index)
+    masks[index] &= selected[index] & is_set.load_word(first_word + index);
   if (are_ranges_exact_) return;
   for (std::size_t word = first_word; std::uint64_t & runs : masks) {
     for (std::uint64_t rest = runs; rest != 0; rest &= rest - 1) {
@@ -139,7 +140,7 @@ void IntegerMatcher::append_line_planes(std::vector<Plane>& planes) const {
 }
 
 std::uint64_t IntegerMatcher::estimate_word_ns() const {
-  constexpr std::uint64_t kLineNs = 7;
+  constexpr std::uint64_t kLineNs = 6;
   constexpr std::uint64_t kListedValueNs = 30;
   return ranges_.size() * lines_.size() * kLineNs +
          (are_ranges_exact_ ? 0 : kRunsPerWord * kListedValueNs);

@@ -35,8 +35,9 @@ class IntegerMatcher {
   };
 
   void add_range(std::int32_t min, std::int32_t max);
-  void filter_range(const MagnitudeRange& range, std::size_t first_word,
-                    std::span<std::uint64_t> masks) const;
+  // Sets `masks` to the runs whose magnitude is at least `bound`.
+  void select_at_least(std::uint64_t bound, std::size_t first_word,
+                       std::span<std::uint64_t> masks) const;
   // Requires that the run's value is set.
   std::int32_t load_value(std::size_t word_index, unsigned slot) const;
   std::uint64_t load_negative_runs(std::size_t word_index) const {

@@ -25,7 +25,7 @@ class ColdServedSegment final : public ServedSegment, public CheckpointTarget {
   }
 
   bool has_changed_attributes() const override {
-    return has_restored_attributes_ || get_attributes()->has_changed();
+    return has_restored_attributes_ || get_attributes()->has_changed_after(0);
   }
 
   Result<AttributeValues> find_attributes(const ImageRow& row,
