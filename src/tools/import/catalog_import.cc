@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/attributes/values.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/record/import_overrides.h"
 #include "cluster/record/versions.h"
@@ -69,6 +70,13 @@ absl::flat_hash_set<MerchantId> find_differing_merchants(
   return merchant_ids;
 }
 
+// Returns the bytes of the merchant's value, or none if it is unset.
+std::string serialize_merchant_value(const pb::AttributeChange& merchant,
+                                     attributes::AttributeIndex index) {
+  const pb::AttributeValue* value = attributes::find_value(merchant.values(), index);
+  return value != nullptr && attributes::is_set(*value) ? value->SerializeAsString() : "";
+}
+
 bool is_applied(const pb::Write& write, const log_client::LogState& log) {
   const std::uint64_t import_id = write.import_origin().import_id();
   return import_id == 0 || import_id == log.manifest->import_id();
@@ -125,6 +133,10 @@ class CatalogImport {
       const auto& ids = write.delist_products().ids();
       product_ids_.insert(product_ids_.end(), ids.begin(), ids.end());
       if (write.has_change_visibility()) rules_ = rules_->apply_changes(select_rules(write));
+      if (write.has_change_merchant_attributes()) {
+        merchant_values_ = merchant_values_->apply_changes(write.change_merchant_attributes(),
+                                                           /*are_imported=*/true);
+      }
     }
     std::ranges::sort(product_ids_);
   }
@@ -323,6 +335,28 @@ class CatalogImport {
                         "cluster's are right; nothing was imported",
                         change.merchant_id());
     }
+    return check_earlier_values(write.change_merchant_attributes());
+  }
+
+  // The log keeps every stored value of a merchant, including those of an earlier import.
+  Status check_earlier_values(const pb::AttributeChanges& changes) const {
+    for (const pb::AttributeChange& earlier : changes.changes()) {
+      const pb::AttributeChange* imported = merchant_values_->find_merchant(earlier.id());
+      const pb::AttributeChange* stored = initial_.merchant_values->find_merchant(earlier.id());
+      if (imported == nullptr || stored == nullptr) continue;
+      for (const pb::AttributeValue& value : earlier.values()) {
+        const std::string stored_value = serialize_merchant_value(*stored, value.attribute());
+        if (stored_value != serialize_merchant_value(earlier, value.attribute()) ||
+            stored_value == serialize_merchant_value(*imported, value.attribute())) {
+          continue;
+        }
+        return make_error(StatusCode::kInvalidArgument,
+                          "an earlier import gave merchant_id={} another value of attribute {} "
+                          "than the files have. Send their value to POST /v1/merchants/attributes, "
+                          "and run the command again; nothing was imported",
+                          earlier.id(), initial_.schema->get_attribute(value.attribute()).name());
+      }
+    }
     return {};
   }
 
@@ -336,6 +370,8 @@ class CatalogImport {
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
   std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
+  attributes::SharedMerchantValues merchant_values_ =
+      std::make_shared<attributes::MerchantValues>();
   pb::ImportOrigin origin_;
   record::OverrideSet overrides_;  // Up to origin_.checked_position.
 };
