@@ -77,6 +77,12 @@ std::string serialize_merchant_value(const pb::AttributeChange& merchant,
   return value != nullptr && attributes::is_set(*value) ? value->SerializeAsString() : "";
 }
 
+bool stores_versions(const pb::Write& write) {
+  return write.has_import_versions() ||
+         std::ranges::any_of(write.change_merchant_attributes().changes(),
+                             &pb::AttributeChange::has_version);
+}
+
 bool is_applied(const pb::Write& write, const log_client::LogState& log) {
   const std::uint64_t import_id = write.import_origin().import_id();
   return import_id == 0 || import_id == log.manifest->import_id();
@@ -150,17 +156,17 @@ class CatalogImport {
     bool has_checked_moves = false;
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
-      if (write.has_import_versions()) {
+      if (stores_versions(write)) {
         RETURN_IF_ERROR(read_overrides());
         // Only once, because it may read the input.
-        if (!std::exchange(has_checked_moves, true))
+        if (write.has_import_versions() && !std::exchange(has_checked_moves, true))
           RETURN_IF_ERROR(version_conflicts_.check_moves(run_.read_input));
       }
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
     }
     // The log accepts no lower version from here on.
-    if (std::ranges::any_of(state_.writes, &pb::Write::has_import_versions)) {
+    if (std::ranges::any_of(state_.writes, stores_versions)) {
       RETURN_IF_ERROR(read_overrides());
       RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
     }
@@ -247,10 +253,8 @@ class CatalogImport {
     while (true) {
       // A stored version makes the event stale that would resolve a conflict. The log rejects the
       // write if a conflict may have arisen after checked_position.
-      if (write.has_import_versions()) {
-        RETURN_IF_ERROR(version_conflicts_.check_items());
-        *write.mutable_import_versions() = select_versions(write);
-      }
+      if (stores_versions(write)) RETURN_IF_ERROR(version_conflicts_.check_items());
+      if (write.has_import_versions()) *write.mutable_import_versions() = select_versions(write);
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
       if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&

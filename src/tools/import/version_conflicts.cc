@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "cluster/attributes/schema.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
@@ -21,6 +22,10 @@ VersionConflicts::VersionConflicts(const CatalogState& state,
       is_bulk_import_(is_bulk_import),
       imported_versions_(state) {
   for (const pb::Write& write : state.writes) {
+    for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
+      std::uint64_t& version = merchant_attribute_versions_[change.id()];
+      version = std::max(version, change.version());
+    }
     if (write.import_versions().kind() != pb::VERSION_KIND_IMAGES) continue;
     for (const std::uint64_t version : write.import_versions().versions())
       max_product_version_ = std::max(max_product_version_.value_or(0), version);
@@ -44,8 +49,13 @@ void VersionConflicts::add_write(const pb::Write& write) {
       conflicting_versions_[item] = version;
     } else {
       conflicting_versions_.erase(item);
+      // A replacement or deletion masks the imported rows, to which the older change would apply.
+      if (item.first == pb::VERSION_KIND_IMAGES)
+        older_changes_.erase({pb::ATTRIBUTE_TARGET_PRODUCT, id});
     }
   }
+  add_product_changes(write);
+  add_merchant_changes(write);
   if (!write.versions().empty()) add_other_kinds(write);
   if (max_product_version_ && !write.has_import_origin()) update_saved_images(write);
   if (write.has_import_origin() && is_bulk_import_) {
@@ -72,6 +82,35 @@ void VersionConflicts::add_overwritten_write(const pb::Write& write) {
   for (const std::uint64_t id : record::list_versioned_ids(write))
     conflicting_versions_.erase({record::get_version_kind(write), id});
   if (!write.versions().empty()) add_other_kinds(write);
+  add_merchant_changes(write);  // --overwrite replaces only images.
+}
+
+void VersionConflicts::add_product_changes(const pb::Write& write) {
+  for (const pb::AttributeChange& change : write.change_product_attributes().changes()) {
+    const auto imported_version = find_imported_version({pb::VERSION_KIND_IMAGES, change.id()});
+    if (!change.has_version() || !imported_version) continue;
+    const std::pair key(pb::ATTRIBUTE_TARGET_PRODUCT, change.id());
+    // A higher version does not show that the replacement with the files' version has applied.
+    if (change.version() < *imported_version) {
+      older_changes_[key] = {change.version(), *imported_version};
+    } else if (change.version() == *imported_version) {
+      older_changes_.erase(key);
+    }
+  }
+}
+
+void VersionConflicts::add_merchant_changes(const pb::Write& write) {
+  if (write.has_import_origin()) return;
+  for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
+    const auto imported = merchant_attribute_versions_.find(change.id());
+    if (!change.has_version() || imported == merchant_attribute_versions_.end()) continue;
+    const std::pair key(pb::ATTRIBUTE_TARGET_MERCHANT, change.id());
+    if (change.version() < imported->second) {
+      older_changes_[key] = {change.version(), imported->second};
+    } else {
+      older_changes_.erase(key);
+    }
+  }
 }
 
 void VersionConflicts::add_other_kinds(const pb::Write& write) {
@@ -240,6 +279,15 @@ Status VersionConflicts::check_conflicts(const InputReader& read_input) {
 }
 
 Status VersionConflicts::check_items() const {
+  if (!older_changes_.empty()) {
+    const auto& [key, change] = *older_changes_.begin();
+    return make_error(StatusCode::kInvalidArgument,
+                      "the lower version would win: a client changed the attributes of {}_id={} "
+                      "with version={}, and the files have version={}. Apply the change feed up to "
+                      "the files' versions, and run the command again. No image was imported",
+                      attributes::get_target_name(key.first), key.second, change.version,
+                      change.imported_version);
+  }
   if (conflicting_versions_.empty()) return {};
   const auto& [item, version] = *conflicting_versions_.begin();
   const std::uint64_t imported_version = find_imported_version(item).value_or(0);

@@ -57,8 +57,16 @@ class VersionConflicts {
     ProductId row_product_id = 0;
   };
 
+  struct OlderChange {
+    std::uint64_t version = 0;
+    std::uint64_t imported_version = 0;
+  };
+
   // Compares a write with the imported versions of other kinds that the log orders it against.
   void add_other_kinds(const pb::Write& write);
+  // A client's values of attributes override the files', whose version makes the newer event stale.
+  void add_product_changes(const pb::Write& write);
+  void add_merchant_changes(const pb::Write& write);
   // The deletion of an image or merchant masks imported rows of products that it does not name. It
   // conflicts with each newer version of a product's images that the cluster has not received.
   Status check_deletions(const InputReader& read_input);
@@ -78,6 +86,9 @@ class VersionConflicts {
   const bool is_bulk_import_;
   const ImportedVersions imported_versions_;
   Conflicts conflicting_versions_;
+  absl::flat_hash_map<MerchantId, std::uint64_t> merchant_attribute_versions_;  // In the files.
+  // Changes of attributes that are older than the files, by target and ID.
+  std::map<std::pair<pb::AttributeTarget, std::uint64_t>, OlderChange> older_changes_;
   // The lowest version of each deletion that check_deletions has not passed.
   absl::flat_hash_map<Item, std::uint64_t> deletion_versions_;
   // Likewise for check_imported_deletions. Only those that the files lack.
