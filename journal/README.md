@@ -311,6 +311,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [withheld-clock-step](withheld-clock-step.md): A forward step of the majority's clocks could not be undone
 - [new-log-does-not-recover](new-log-does-not-recover.md): A new log did not recover in one simulated run
 - [site-loss](site-loss.md): Restoring a lost site from its object store
+- [product-attributes](product-attributes.md): Product attributes: columns, changes and the cost of filters
 - [attribute-writes](attribute-writes.md): Attributes: the schema, merchants' values and versions
 - [request-tracing](request-tracing.md): From a request ID to the node that delayed the search
 - [incremental-backups](incremental-backups.md): Incremental backups, and going back to a position
