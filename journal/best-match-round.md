@@ -78,3 +78,34 @@ across gaps, together with the larger allowance below, gave 3,828, 3,812 and 3,7
 Hit rounds that slightly exceeded their allowance left the match round none. With a full allowance up to four times that work, the mixed peak at 48M images passed
 one of three runs. The others failed only the completeness of small classes: 0.9947 for restricted buyers, and in the worse run four classes, down to 0.974 for `limit` 100.
 Before the change, about 2% of restricted buyers' answers were partial. It was measured together with the wider cheap walks, not alone.
+
+## With the cell scan
+
+A traced run at 3B images showed a match round in over 90% of the searches, because a partition that the hit rounds had not searched reported no sufficient
+score. In a tier of over 4M rows, the own partition's score now stands for those too, if the best hit is within 0.8 of the last one's distance. A copy of the query's photo
+no longer counts as the best hit.
+
+The rule was switched on and off on one cluster of 600,000 rows in 12 hot partitions, with the size limit removed. Measured once, with 1,200 queries with a match
+and 600 on another background, which are the pairs:
+
+| Corpus | Partitions without the rule | With it | Best match missing with it; without it, none was |
+|---|---|---|---|
+| `backgrounds` | 8.0; 7.0 | 7.1; 5.8 | None |
+| `brands` | 2.4; 3.8 | 2.4; 3.7 | None |
+| `listings` | 7.3; 7.4 | 7.0; 6.8 | None |
+| `one-photo` | 3.3; 6.3 | 3.3; 5.6 | None |
+| `reposts` | 2.9; 6.3 | 2.9; 6.1 | None; **0.5%** |
+
+The next table has the peaks at 48M images and 16,000 searches/s, with `--duration-s 8`. Each row ran on another machine of the same type, except that the first and the
+last alternated. Only those two have three runs. The rows also include other changes of the indexes, so none is the gain of one change.
+
+| Version | Messages | Evening, CPU us | Mixed, CPU us | Mixed, complete per second |
+|---|---|---|---|---|
+| Commit `97d5939`, before the cell scan | 1.58 / 3.0 | 3,445 to 3,928 | 4,757 to 5,433 | 4,200 to 5,300 |
+| Those indexes without any match round | 1.00 / 2.0 | 917 | 2,173 | 13,700 |
+| The cell scan in both tiers | 1.61 / 3.3 | 1,514 | 1,959 | 14,900 |
+| And the indexes' calibrated clear match | 1.50 / 2.9 | 1,435 | 1,820 | 15,400 |
+| And this rule, a narrower walk, and narrower scans | 1.38 / 2.6 | 1,304 to 1,379 | 1,515 to 1,623 | 15,700 |
+
+A gateway takes about 0.2 ms per search, of which the match round's messages are at most 0.05. So running that round within the first request, where one node holds all
+partitions, was not built. In the fourth row's profile, the tile kernels of the scan had 18% of the busy time, and no function of the gateway had 0.4%.

@@ -18,13 +18,14 @@ No key's traffic changes another key's allowance now.
 ## Options
 
 Measured with `IMAGES=48000000 PARTITIONS=4 bench/local_peak.sh --mixed --duration-s 8` on 32 vCPUs of an AMD EPYC, one run per
-cell unless two are given. The indexes were those before the cell scan.
+cell unless stated. The first three rows had the indexes before the cell scan.
 
 | Option | Result |
 |---|---|
 | The percentile, release 0.3.0, at 16,000/s | Fails twice: 0.6% of restricted buyers' answers, and 1.3% and 2.3% of hot ones with `limit` 100, are partial. 1,202 and 1,124 us per search |
 | The square root, with the match round | Every ordinary class is complete at 2,000/s and at 4,000/s |
 | The square root, and far queries stopped from twice the allowance as before; no match round | **Wrong guess.** The larger allowance admitted random vectors. At 16,000/s they took 1.3 of 2.2 ms per search, and saturated the cores |
+| The rule above, with the cell scan, three runs | Passes three times at 2,000/s, where the percentile with the earlier indexes passed once, and twice at 16,000/s. About 5% of the random vectors still complete there, and an earlier run charged them 4.3 ms each on average |
 | One constant for all sizes | Not built. One that suits the match round at 3B images is over 100 ms, which is more than a scan of 48M |
 | An allowance per partition | Not built. It would have to cover a scan of the partition, so nothing would bound a wide search |
 
