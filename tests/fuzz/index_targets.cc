@@ -92,6 +92,7 @@ void add_index_targets(Targets& targets) {
   targets["hot_snapshot"] = make_damage_target("hot_snapshot_v2.bin", read_hot_snapshot);
   targets["hot_snapshot_v1"] = make_damage_target("hot_snapshot_v1.bin", read_hot_snapshot);
   targets["cold_segment"] = make_damage_target("cold_segment_v3.bin", read_cold_segment);
+  targets["cold_segment_v2"] = make_damage_target("cold_segment_v2.bin", read_cold_segment);
   targets["cold_segment_v1"] = make_damage_target("cold_segment_v1.bin", read_cold_segment);
   targets["row_file"] = make_damage_target("row_file_v1-000000.rows", read_row_file);
 }
