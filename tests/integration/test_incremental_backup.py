@@ -65,6 +65,25 @@ def test_small_change_adds_few_bytes_and_each_backup_restores_alone(cluster, tmp
         assert restored.gateway.count_images() == (1000, 2000)
 
 
+def test_backup_restores_although_a_later_descriptor_is_damaged(cluster, tmp_path):
+    location = tmp_path / "backups"
+    fill_tiers(cluster, [], LATER_IMAGES)
+    first_position = add_backup(cluster, location)
+    cluster.gateway.delete_images([3000])
+    last_position = add_backup(cluster, location)
+    cluster.stop_cluster()
+    descriptor_path = location / f"log/backups/{last_position:020}"
+    descriptor_path.write_bytes(descriptor_path.read_bytes()[:-1])
+
+    restored = prepare_empty_cluster(tmp_path / "new")
+    for point in ([], ["--to-position", last_position]):
+        with pytest.raises(RuntimeError, match=descriptor_path.name):
+            restored.run_cli("restore", "--input", location, *point)
+    restored.run_cli("restore", "--input", location, "--to-position", first_position)
+    with restored:
+        assert restored.gateway.count_images() == (15, 0)
+
+
 @pytest.mark.parametrize("uses_s3", [False, True])
 def test_killed_runs_with_keep_leave_complete_backups(cluster, request, tmp_path, uses_s3):
     location = [tmp_path / "backups"]

@@ -98,9 +98,12 @@ Result<pb::BackupDescriptor> select_backup(store::ObjectStore& input,
                                            const std::vector<std::string>& keys,
                                            const RestoreOptions& options) {
   const RestorePoint& point = options.point;
+  const LogPosition max_key_position = point.max_position.value_or(UINT64_MAX);
   std::vector<LogPosition> positions;
   for (const std::string& key : keys) {
     Result<pb::BackupDescriptor> descriptor = archive::read_descriptor(input, key);
+    // A backup restores also if the descriptor of a later one is damaged.
+    if (is_damage(descriptor.status()) && key > format_series_key(max_key_position)) continue;
     if (!descriptor.ok()) return make_input_error(descriptor.status());
     const LogPosition position = positions.emplace_back(descriptor->position());
     const LogPosition max_position = point.max_position.value_or(position);
