@@ -37,6 +37,16 @@ Status claim_chunk(store::ObjectStore& output, const pb::RecordList& chunk) {
                     get_message(status));
 }
 
+// A restore reads only the full backup of an output that has both kinds.
+Status claim_backup_kind(store::ObjectStore& output, bool is_incremental) {
+  Status status =
+      store::claim_contents(output, "log/claims/kind", is_incremental ? "incremental" : "full");
+  if (!absl::IsAlreadyExists(status)) return status;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "a run {} --incremental has claimed url={}; use a new output",
+                    is_incremental ? "without" : "with", output.get_url());
+}
+
 Status copy_records(LogClient& client, const std::shared_ptr<store::ObjectStore>& location,
                     LogPosition after_position, pb::BackupDescriptor& descriptor) {
   archive::Archive output(location);
@@ -166,6 +176,7 @@ Result<BackupResult> write_backup(const config::ClusterContext& cluster, LogClie
   descriptor.mutable_objects()->Add(chunks.begin(), chunks.end());
   RETURN_IF_ERROR(copy_records(client, output, base.position(), descriptor));
   RETURN_IF_ERROR(check_objects_exist(*output, descriptor));
+  RETURN_IF_ERROR(claim_backup_kind(*output, is_incremental));
   if (is_incremental) {
     RETURN_IF_ERROR(publish_backup(*output, descriptor));
   } else {

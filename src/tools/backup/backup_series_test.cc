@@ -97,6 +97,23 @@ TEST_F(BackupSeriesTest, StalledRunSucceedsOnlyIfItsObjectsRemain) {
   }
 }
 
+// A restore reads only the full backup of a location that has both kinds.
+TEST_F(BackupSeriesTest, OnlyTheFirstOfAFullAndAnIncrementalRunSucceeds) {
+  start_log();
+  for (const bool is_first_incremental : {false, true}) {
+    const TemporaryDirectory output_directory;
+    location = *store::open_object_store({.url = output_directory.get_path()});
+    const auto stalled =
+        std::make_shared<InterceptedStore>(location, archive::kChunkKeyPrefix, [&] {
+          ASSERT_OK(create_backup(cluster.context, location, {is_first_incremental}).status());
+        });
+    EXPECT_TRUE(absl::IsFailedPrecondition(
+        create_backup(cluster.context, stalled, {!is_first_incremental}).status()));
+    EXPECT_EQ(list_series_positions(*location).value().empty(), !is_first_incremental);
+    EXPECT_EQ(location->get_object(archive::kBackupDescriptorKey).ok(), !is_first_incremental);
+  }
+}
+
 TEST_F(BackupSeriesTest, LogWithAnotherRecordAtTheLastBackupIsRefused) {
   start_log();
   ASSERT_OK(add_backup(location));
