@@ -53,6 +53,10 @@ next 34 takes 0.5 ms, with the bound of an unrelated query. That is about 20 ms.
 On the busy machine, an early version took 9 and 36 ms for `exact_first_hit` with and without a match, and 100 ms for `exact`. The exhaustive
 search that it replaces took 32 to 43 ms, but bounded rows only by 5 deviations. Tiles in page order have loose cones, so a proof scores most nodes.
 
+In one segment of 300,000 rows of each of the 15 generated shapes, recall was at least 0.982 with a match, without one, and for a buyer who sees a
+tenth. At most 0.5% of the best matches were missing, except for the random queries of `clusters`: 3 of the first 100, and 7 of 1,000. The same corpus with other
+rounding missed none, because its far factor of cells was 0.10 instead of 0.05. So 48 far probes per kind are few.
+
 ## Each change by itself
 
 Busy machine. Times compare binaries that shared one core.
