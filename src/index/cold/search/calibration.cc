@@ -14,6 +14,9 @@ namespace {
 constexpr double kHitMissScale = 2;
 // A probe is dropped if its search costs more than this per row, as it does among near ties.
 constexpr index::WorkUnits kMaxProbeWorkPerRow = 30;
+// A scan for the best match is cheap up to this work, which is about that of the page reads for the
+// hits.
+constexpr index::WorkUnits kCheapScanWork = 150'000;
 
 class SegmentTarget final : public cells::CalibrationTarget {
  public:
@@ -67,6 +70,21 @@ class SegmentTarget final : public cells::CalibrationTarget {
 
   Vector rotate_vector(const Vector& vector) const override {
     return convert_to_cell_basis(resident_.codebook[0].basis.rotate_vector(vector));
+  }
+
+  // Returns the work of a search for the best match, without its page reads.
+  index::WorkUnits measure_scan(const Vector& vector, const cells::HitRule& rule) const {
+    index::WorkBudget budget = index::make_limited_budget(10 * kCheapScanWork);
+    index::SearchTarget target{&segment_};
+    index::HitCollector hits(1, /*group_by_product=*/true);
+    const index::SearchStatistics statistics =
+        search_with_rule({.vector = vector,
+                          .goal = index::SearchGoal::kBestMatch,
+                          .limit = 1,
+                          .visibility = &visibility_,
+                          .budget = &budget},
+                         rule, target, hits);
+    return budget.get_spent_work() - statistics.page_read_count * index::kPageReadCost;
   }
 
   Status get_status() const {
@@ -124,6 +142,30 @@ class SegmentTarget final : public cells::CalibrationTarget {
   mutable Status status_;
 };
 
+// The probes cover only some kinds of match. So the stages follow their true bounds, from the first
+// on, as long as that is cheap.
+void widen_cheap_rules(const SegmentTarget& target, cells::CalibratedRules& rules) {
+  constexpr std::size_t kSampleCount = 32;
+  // A query between two stored photos has no near match, even among reposts.
+  std::vector<Vector> queries;
+  for (std::uint64_t seed = 0; seed < kSampleCount; ++seed) {
+    auto photo = target.draw_photo(mix_bits(~seed));
+    const auto other_photo = target.draw_photo(mix_bits(seed + 1));
+    if (!photo || !other_photo) continue;
+    add_scaled_vector(other_photo->vector, 1, photo->vector);
+    if (normalize_in_place(photo->vector) > 0) queries.push_back(photo->vector);
+  }
+  cells::HitRule rule = rules.first_hit;
+  rule.near_factors[cells::kGroupStage] = rule.far_factors[cells::kGroupStage] = 1;
+  for (const cells::Stage stage : {cells::kCellStage, cells::kCodeStage, cells::kNodeStage}) {
+    rule.near_factors[stage] = rule.far_factors[stage] = 1;
+    index::WorkUnits work = 0;
+    for (const Vector& query : queries) work += target.measure_scan(query, rule);
+    if (queries.empty() || work > queries.size() * kCheapScanWork) return;
+    rules.first_hit = rules.joint_first_hit = rule;
+  }
+}
+
 // See ScanCalibration.
 float measure_min_far_distance(const cells::CellIndex& index, const SegmentTarget& target) {
   constexpr std::size_t kSampleCount = 256;
@@ -153,7 +195,8 @@ Result<ScanCalibration> calibrate_scan(const ColdSegment& segment, std::size_t t
   const SegmentTarget target(segment);
   const cells::CalibrationOptions options{.hit_miss_scale = kHitMissScale,
                                           .thread_count = thread_count};
-  const cells::CalibratedRules rules = cells::calibrate_rules(index, target, options);
+  cells::CalibratedRules rules = cells::calibrate_rules(index, target, options);
+  widen_cheap_rules(target, rules);
   const ScanCalibration calibration{
       rules, measure_min_far_distance(index, target),
       cells::calibrate_clear_match_share(index, target, rules.last_hit, options)};

@@ -302,10 +302,11 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
   return statistics;
 }
 
-void search_with_rule(const SearchQuery& query, const cells::HitRule& rule, SearchTarget& target,
-                      index::HitCollector& hits) {
+SearchStatistics search_with_rule(const SearchQuery& query, const cells::HitRule& rule,
+                                  SearchTarget& target, index::HitCollector& hits) {
   SearchStatistics statistics;
   Search(query, std::array{&target}, hits, statistics, &rule).run_passes();
+  return statistics;
 }
 
 }  // namespace kestrel::cold

@@ -18,7 +18,8 @@ index::SearchStatistics search_segments(const index::SearchQuery& query,
                                         index::HitCollector& hits);
 
 // For calibration: one pass with `rule` instead of the segment's, and without edges.
-void search_with_rule(const index::SearchQuery& query, const cells::HitRule& rule,
-                      index::SearchTarget& target, index::HitCollector& hits);
+index::SearchStatistics search_with_rule(const index::SearchQuery& query,
+                                         const cells::HitRule& rule, index::SearchTarget& target,
+                                         index::HitCollector& hits);
 
 }  // namespace kestrel::cold

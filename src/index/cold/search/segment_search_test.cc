@@ -204,7 +204,8 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
     query.vector = synthetic::embed_image(4 * (kItemCount + seed));
   };
   EXPECT_GE(measure_recall(make_absent_item), kMinRecall);
-  EXPECT_LT(mean_distance_count_, kLargeRowCount / 2);
+  // In so small a segment, the search for the best match follows the true bounds of the cells.
+  EXPECT_LT(mean_distance_count_, kLargeRowCount);
   // With a match from another segment, only the rule for the hits decides the scan.
   std::size_t distance_count = 0;
   const index::Hit match{.product_id = kLargeRowCount, .score = 0.995F};
@@ -314,9 +315,12 @@ TEST_F(SegmentSearchTest, LongMerchantListsAreScoredOnlyInNearCells) {
   const ColdSegment& segment = add_segment(rows);
   SearchQuery copy_query = make_query(decode_half_vector(rows.front().vector));
   copy_query.merchant_ids = merchant_ids;
-  copy_query.goal = index::SearchGoal::kHits;
   const ListPlan plan = SegmentFilter(segment, copy_query).plan_query_list().value();
   ASSERT_EQ(plan.merchant_indexes.size(), merchant_ids.size());
+  EXPECT_EQ(search_index(copy_query).at(0).image_id, rows.front().image_id);
+  EXPECT_LT(statistics_.distance_count, plan.row_count / 2);
+  // Without the search for the best match, which passes over a copy.
+  copy_query.goal = index::SearchGoal::kHits;
   EXPECT_EQ(search_index(copy_query).at(0).image_id, rows.front().image_id);
   EXPECT_LT(statistics_.distance_count, plan.row_count / 5);
   for (const std::uint32_t limit : {1, 10, 100}) {
