@@ -81,7 +81,8 @@ code is a cache miss. So the code stage's factor matters more than any kernel: 0
   proofs found it in 3 of 300 searches.
 - A tester's corpus had 0.1% isotropic rows among 250,000 of few dimensions, which the calibration's sample hardly holds. Queries between one of
   each lacked 21 of 300 best matches. The stages now follow their true bounds where that costs under 150 us, and under 1% are missing. A limit of
-  100 us did not reach that segment. A segment too large for this rule remains exposed: that case was not measured. On 60,000 reposts, a search without a match scans
+  100 us did not reach that segment. At 1,000,000 rows the rule still applies, and 0 of 200 are missing.
+  A segment too large for the rule remains exposed: that case was not measured. On 60,000 reposts, a search without a match scans
   43,000 codes instead of under 30,000.
 - Scaling the factors by a low effort hardly lowered the recall on isotropic data, where every cell is nearer than the hits. A low effort shrinks the ball instead.
 - Cells grew by 140 B, so merchant lists no longer fitted with one photo per product. Their mean size went from 256 rows to 416.
