@@ -69,6 +69,23 @@ On 13 corpora the walk missed a match almost only when its best hit lay beyond 0
 without the safety factor of 0.9 missed 2 of 150 garments on another background. A repost does not count as a clear
 match, and with one that corpus keeps a recall of 0.967.
 
+## Queries between two regions
+
+A tester placed queries between a sparse cluster and the dense rows. The walk stays in one region, and the scan sought only the
+best match. Recall@10 on 100,000 rows, by the weight of the dense row in the query:
+
+| Rule | 0.8 | 0.95 | 1.1 | 1.3 | 0.95, on 400,000 rows |
+|---|---|---|---|---|---|
+| Before | 0.933 | 0.903 | 0.874 | 0.948 | 0.891 |
+| A scan that beats the walk's best hit is followed by one for all hits | | | | | 0.937 |
+| A far bound without a clear match scans for all hits | 0.947 | | | | 0.984 |
+| Both (in use) | 0.951 | 0.978 | 0.956 | 0.961 | 0.990 |
+| Both, with a far bound from 1.0 instead of 1.05 times the usual one | 0.953 | 0.991 | 0.979 | 0.965 | |
+
+The far bound adds 0% to 3% to the counted work of unfiltered searches on the full partitions, and 11% with a tenth visible.
+The other figures of this entry predate both rules. Scanning for all hits whenever no match is clear would close the gap,
+for an estimated 30% more work without a match.
+
 ## What failed
 
 | Attempt | Result |

@@ -26,6 +26,8 @@ constexpr WorkUnits kHiddenNodeWork = 1000;
 constexpr std::size_t kNearCellCount = 256;
 constexpr WorkUnits kRankedCenterCost = 12;
 constexpr WorkUnits kCellWorkPerSelectionWork = 4;
+// A gateway passes a best score just below that of the hit.
+constexpr float kScoreTolerance = 1e-6F;
 // The owners of the slots are tested if at most this share of the rows have a visible merchant.
 constexpr double kMaxOwnerShare = 0.5;
 // Below this share of passing rows, the first ball is at most this multiple of the typical distance
@@ -82,12 +84,20 @@ class IndexSearch {
       ASSIGN_OR_RETURN(const bool has_hits, search_graph());
       if (!has_hits) return scan_hits(&cells::CalibratedRules::last_hit);
       if (hits_.get_match_score() >= target_.sufficient_best_score) return {};
+      // A query between two regions has a far bound, and the walk stays in one of them. Without a
+      // clear match a scan is due anyway, so it seeks all hits.
+      if (hits_.get_max_per_merchant() == 0 && calibration_.is_far(matcher_.get_distance_bound()))
+        return scan_hits(&cells::CalibratedRules::last_hit);
       if (query_.goal == SearchGoal::kHits) return measure_base_distances();
     }
     // Under a cap, each hit is the best match of a merchant.
     if (hits_.get_max_per_merchant() > 0) return scan_hits(&cells::CalibratedRules::first_hit);
+    const float match_score = hits_.get_match_score();
     matcher_.raise_min_score(index::get_min_match_score(hits_));
-    return scan_hits(nullptr);
+    RETURN_IF_ERROR(scan_hits(nullptr));
+    // A match that the walk has missed lies in a region that may hold further hits.
+    const bool has_new_match = hits_.get_match_score() > match_score + kScoreTolerance;
+    return has_new_match && cells_ ? scan_hits(&cells::CalibratedRules::last_hit) : Status();
   }
 
  private:
