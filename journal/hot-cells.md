@@ -86,6 +86,9 @@ The far bound adds 0% to 3% to the counted work of unfiltered searches on the fu
 The other figures of this entry predate both rules. Scanning for all hits whenever no match is clear would close the gap,
 for an estimated 30% more work without a match.
 
+Another seed gave 0.941 to 0.964. The same tester found that a category far from the query cost 14 ms instead of 1.8,
+because the scan opened every hidden node in its ball. It now yields to the exact scan once its nodes have cost as much: 2.1 ms.
+
 ## What failed
 
 | Attempt | Result |

@@ -51,7 +51,7 @@ inline bool CellScorer::may_reach_balls(const Candidate& node) const {
 
 Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
   CountedVector<Candidate>& urgent_nodes = buffers_->urgent_nodes;
-  for (std::span remaining = batch.nodes; !remaining.empty() && !matcher_.is_stopped();) {
+  for (std::span remaining = batch.nodes; !remaining.empty() && !is_stopped();) {
     const std::span indexes = remaining.first(std::min(remaining.size(), kNodesPerCharge));
     remaining = remaining.subspan(indexes.size());
     const float urgent_cosine = get_balls().end()[-1].score;
@@ -79,6 +79,8 @@ Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
     open_nodes(urgent_nodes);
     if (buffers_->deferred_nodes.size() > kMaxDeferredNodeCount) open_deferred_nodes();
   }
+  if (has_exceeded_work())
+    return index::make_work_limit_error(matcher_.get_spent_work(), max_spent_work_);
   return matcher_.get_status();
 }
 
@@ -97,7 +99,7 @@ void CellScorer::open_nodes(CountedVector<Candidate>& nodes) {
   // The groups of one chunk are prefetched while the previous chunk is opened.
   std::array<std::array<NearNode, kOpenedChunkSize>, 2> chunks;
   std::span<NearNode> next_chunk = select_chunk(chunks[0]);
-  for (std::size_t step = 1; !next_chunk.empty() && !matcher_.is_stopped(); ++step) {
+  for (std::size_t step = 1; !next_chunk.empty() && !is_stopped(); ++step) {
     const std::span<NearNode> chunk = std::exchange(next_chunk, select_chunk(chunks[step % 2]));
     const std::size_t member_count = queue_.get_member_count();
     for (const NearNode node : merchant_bounds_ ? merchant_bounds_->select_nodes(chunk) : chunk)

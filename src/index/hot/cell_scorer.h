@@ -25,6 +25,10 @@ class CellScorer final : public cells::NodeScorer {
   // Offers the rows of the nodes that score_nodes has deferred. Call it after a scan.
   void open_deferred_nodes() { open_nodes(buffers_->deferred_nodes); }
 
+  // Once the scorer has spent this much more work, it ends the scan with an error.
+  void limit_work(index::WorkUnits work) { max_spent_work_ = matcher_.get_spent_work() + work; }
+  bool has_exceeded_work() const { return matcher_.get_spent_work() > max_spent_work_; }
+
   std::size_t get_distance_count() const { return node_count_ + queue_.get_member_count(); }
 
  private:
@@ -38,6 +42,7 @@ class CellScorer final : public cells::NodeScorer {
     CountedVector<Candidate> deferred_nodes;  // A smaller ball may exclude them later.
   };
 
+  bool is_stopped() const { return matcher_.is_stopped() || has_exceeded_work(); }
   bool may_reach_balls(const Candidate& node) const;
   // Clears `nodes`.
   void open_nodes(CountedVector<Candidate>& nodes);
@@ -51,6 +56,7 @@ class CellScorer final : public cells::NodeScorer {
   std::optional<MerchantBounds> merchant_bounds_;
   Lease<Buffers> buffers_;
   std::size_t node_count_ = 0;
+  index::WorkUnits max_spent_work_ = UINT64_MAX;
 };
 
 // Returns Candidate::min_cosine.

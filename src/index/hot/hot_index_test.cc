@@ -163,13 +163,14 @@ TEST_F(HotIndexTest, MemoryIsWithinBounds) {
   generate_rows(kRowCount);
   EXPECT_LE(measure_bytes_per_row(), 150);
   for (ImageRow& row : data_.rows) row.product_id = row.image_id;
-  EXPECT_LE(measure_bytes_per_row(), 228);
+  EXPECT_LE(measure_bytes_per_row(), 224);
   generate_rows(kRowCount, "clustered");
   for (ImageRow& row : data_.rows) {
     row.product_id = row.image_id;
     row.category_id = row.image_id % 100;
   }
-  EXPECT_LE(measure_bytes_per_row(), index::kMaxHotBytesPerRow);
+  EXPECT_LE(measure_bytes_per_row(), 242);  // These image IDs are sparse.
+  static_assert(242 <= index::kMaxHotBytesPerRow);
   for (ImageRow& row : data_.rows) {
     row.merchant_id = row.image_id;
     row.category_id = row.position;

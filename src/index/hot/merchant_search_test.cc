@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <thread>
 
 #include "index/common/row_filter.h"
 #include "support/background_dataset.h"
@@ -20,6 +21,10 @@ class MerchantSearchTest : public HotIndexFixture {
     ASSERT_OK(index_->append_rows(std::span(data_.rows).first(row_count)));
     index_->rebuild_cells(kThreadCount);
     ASSERT_OK(index_->append_rows(std::span(data_.rows).subspan(row_count)));
+    name_merchants();
+  }
+
+  void name_merchants() {
     filter_.restrict_to(merchant_ids_);
     query_.visibility = &filter_;
     query_.merchant_ids = merchant_ids_;
@@ -100,6 +105,70 @@ TEST_F(MerchantSearchTest, IneligibleRowsDoNotEndTheScan) {
   std::iota(image_ids.begin(), image_ids.end(), 0);
   ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, image_ids, kMerchantTestRowCount + 1));
   expect_recall(is_new, 1);
+}
+
+TEST_F(MerchantSearchTest, SkipsEvictedRowsAndFindsConcurrentlyAppendedOnes) {
+  constexpr std::size_t kRowCount = 24'000;
+  constexpr std::size_t kBuiltCount = kRowCount * 3 / 4;
+  constexpr std::size_t kEvictedCount = kRowCount / 10;
+  generate_merchant_rows();
+  const std::vector<ImageRow> rows(data_.rows.begin(), data_.rows.begin() + kRowCount);
+  data_.rows.resize(kBuiltCount);
+  create_index(kBuiltCount);
+  name_merchants();
+  std::vector<ImageId> deleted_ids;
+  for (std::size_t index = 0; index < kBuiltCount; index += 7) deleted_ids.push_back(index);
+  ASSERT_OK(index_->apply_changes(RowChange::kMaskImage, deleted_ids, kRowCount + 1));
+  index_->expire_history(2 * kRowCount);
+  query_.view.after_position = kEvictedCount;
+  ASSERT_TRUE(index_->evict_rows(kEvictedCount, kThreadCount));
+  const auto is_present = [](const ImageRow& row) {
+    return row.position > kEvictedCount && (row.position > kBuiltCount || row.image_id % 7 != 0);
+  };
+  expect_recall(is_present);
+
+  data_.rows = rows;
+  {
+    const std::jthread reader([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) EXPECT_EQ(search_vector(data_.queries[0]).size(), 10);
+    });
+    ASSERT_OK(index_->append_rows(std::span(rows).subspan(kBuiltCount)));
+    index_->link_pending_rows(SIZE_MAX);
+  }
+  expect_recall(is_present);
+}
+
+using CategorySearchTest = HotIndexFixture;
+
+// The ball around the query holds nearly every row of the other category.
+TEST_F(CategorySearchTest, CategoryFarFromTheQueryCostsAFewScansOfItsRows) {
+  constexpr std::size_t kRowCount = 24'000;
+  constexpr std::size_t kRowsPerCategoryRow = 10;
+  data_ = dataset::make_background_dataset(kRowCount, 0, 0);
+  for (std::size_t index = 0; index < kRowCount; index += kRowsPerCategoryRow) {
+    ImageRow& row = data_.rows[index];
+    const Vector garment = decode_half_vector(row.vector);
+    std::vector<double> components(garment.begin(), garment.end());
+    components[0] = 5;
+    row.vector = encode_half_vector(normalize_vector(components).value());
+    row.category_id = 1;
+  }
+  ASSERT_OK(index_->append_rows(data_.rows));
+  index_->rebuild_cells(kThreadCount);
+  const CategoryId category_id = 1;
+  query_.category_ids = {&category_id, 1};
+  const auto measure_work = [&] {
+    index::WorkBudget budget;
+    query_.budget = &budget;
+    EXPECT_EQ(search_row(data_.rows[1]).size(), 10);
+    query_.budget = nullptr;
+    return budget.get_spent_work();
+  };
+  query_.goal = index::SearchGoal::kExactHits;
+  query_.min_score = -0.9F;  // With a bound, the planner starts on the cells.
+  const index::WorkUnits work = measure_work();
+  query_.is_exhaustive = true;
+  EXPECT_LT(work, 3 * measure_work());
 }
 
 TEST_F(MerchantSearchTest, FindsTheGarmentOnAnotherBackground) {

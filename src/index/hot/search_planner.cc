@@ -28,6 +28,10 @@ constexpr WorkUnits kRankedCenterCost = 12;
 constexpr WorkUnits kCellWorkPerSelectionWork = 4;
 // A gateway passes a best score just below that of the hit.
 constexpr float kScoreTolerance = 1e-6F;
+// A scan for the hits of a random vector costs at least this multiple of a typical one. Its bound
+// is at least this share of estimate_random_distance.
+constexpr WorkUnits kFarWorkPerCellWork = 4;
+constexpr float kMinRandomShare = 0.95F;
 // The owners of the slots are tested if at most this share of the rows have a visible merchant.
 constexpr double kMaxOwnerShare = 0.5;
 // Below this share of passing rows, the first ball is at most this multiple of the typical distance
@@ -84,10 +88,6 @@ class IndexSearch {
       ASSIGN_OR_RETURN(const bool has_hits, search_graph());
       if (!has_hits) return scan_hits(&cells::CalibratedRules::last_hit);
       if (hits_.get_match_score() >= target_.sufficient_best_score) return {};
-      // A query between two regions has a far bound, and the walk stays in one of them. Without a
-      // clear match a scan is due anyway, so it seeks all hits.
-      if (hits_.get_max_per_merchant() == 0 && calibration_.is_far(matcher_.get_distance_bound()))
-        return scan_hits(&cells::CalibratedRules::last_hit);
       if (query_.goal == SearchGoal::kHits) return measure_base_distances();
     }
     // Under a cap, each hit is the best match of a merchant.
@@ -160,6 +160,16 @@ class IndexSearch {
     }
   }
 
+  // Such a query has a far bound, and the walk stays in one of the regions. Without a clear match a
+  // scan is due anyway, so it seeks all hits.
+  bool lies_between_regions() const {
+    const float bound = matcher_.get_distance_bound();
+    return cells_ && hits_.get_max_per_merchant() == 0 && std::isfinite(bound) &&
+           calibration_.is_far(bound) &&
+           graph::convert_to_length(hits_.get_match_score()) >
+               cells_->calibration.clear_match_share * bound;
+  }
+
   // Returns false if a scan must find the hits.
   Result<bool> search_graph() {
     if (is_often_interrupted() || get_max_graph_work() == 0) return false;
@@ -186,8 +196,9 @@ class IndexSearch {
         exact_scan_.select_merchants();
       const WorkUnits max_work = std::min(get_max_graph_work(), GraphSearch::get_max_work());
       // Without a bound, a converged search has run out of edges, and other rows may still pass.
-      needs_scan = search.needs_scan() || (has_converged ? std::isinf(matcher_.get_score_bound())
-                                                         : matcher_.get_spent_work() >= max_work);
+      needs_scan = search.needs_scan() || lies_between_regions() ||
+                   (has_converged ? std::isinf(matcher_.get_score_bound())
+                                  : matcher_.get_spent_work() >= max_work);
     }
     statistics_.distance_count += search.get_distance_count();
     statistics_.round_count += search.get_hop_count();
@@ -214,7 +225,7 @@ class IndexSearch {
         kCellWorkPerSelectionWork * exact_scan_.get_selection_work() < get_typical_cell_work()) {
       exact_scan_.select_merchants();
     }
-    if (!may_scan_cells()) return scan_exactly();
+    if (!may_scan_cells() || (seeks_last_hit && prefers_exact_far_scan())) return scan_exactly();
     offer_own_vector();
     const cells::CalibratedRules& rules = cells_->calibration.rules;
     // A search for the best match in the query's own partition follows a walk there.
@@ -252,15 +263,27 @@ class IndexSearch {
     return has_scanned ? report_proof() : scan_exactly();
   }
 
+  // Requires cells.
+  bool prefers_exact_far_scan() const {
+    const float random_distance =
+        estimate_random_distance(data_.get_bottom_layer().get_node_count());
+    const float bound = matcher_.get_distance_bound();
+    return has_walked_ && std::isfinite(bound) && calibration_.is_far(bound) &&
+           bound > kMinRandomShare * random_distance &&
+           exact_scan_.get_work() < kFarWorkPerCellWork * cells_->calibration.scan_work;
+  }
+
   bool may_scan_cells() const {
     if (!cells_ || is_often_interrupted()) return false;
     const bool has_bound = std::isfinite(matcher_.get_score_bound());
     return exact_scan_.get_work() > (has_bound ? get_ranking_work() : get_typical_cell_work());
   }
 
-  // Returns false if an exact scan is cheaper, which may show only after the nearest cells.
+  // Returns false if an exact scan is cheaper, which may show only after the nearest cells, or once
+  // the nodes that the filters reject have cost as much.
   Result<bool> scan_cells(const cells::StopRule& rule, FirstScoreRange first_scores = {}) {
     CellScorer scorer(matcher_, rule, first_scores);
+    scorer.limit_work(exact_scan_.get_work());
     cells::CellQuery query = scorer.make_cell_query();
     CountedVector<std::uint8_t> visible_owners;
     if (tests_owners()) {
@@ -285,8 +308,9 @@ class IndexSearch {
     if (continues && status.ok()) status = search.scan_far_groups();
     if (continues && status.ok()) scorer.open_deferred_nodes();
     statistics_.distance_count += counts.center_count + scorer.get_distance_count();
-    RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(matcher_.get_status());
+    if (scorer.has_exceeded_work()) return false;
+    RETURN_IF_ERROR(status);
     return continues;
   }
 

@@ -152,9 +152,9 @@ TEST_F(SearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
       index::SearchStatistics statistics;
       actual.push_back(search_vector(vector, &statistics));
       ASSERT_EQ(std::erase_if(actual.back(), [](auto& hit) { return hit.merchant_id == 1; }), 1);
-      // Without a match, the walk may end in a scan of the nodes, but not of the rows.
+      // Without a match, two scans of the cells follow the walks.
       ASSERT_LT(statistics.distance_count,
-                dataset::has_match(actual.size() - 1) ? kRowCount / 4 : kRowCount * 3 / 4);
+                dataset::has_match(actual.size() - 1) ? kRowCount / 4 : kRowCount / 3);
     }
     EXPECT_GE(dataset::compute_recall(data_, expected, actual), 0.96);
   }
