@@ -46,3 +46,11 @@ heartbeats throughout the replicas' silence. With `partition.replicas` of 1, a r
 
 `ZoneTest`, `ZoneBalanceTest`, `ZoneSelectionTest` and `tests/integration/test_zones.py`. A fifth of the cluster simulation's seeds change zones and restart whole zones,
 and must end with every partition in two.
+
+## What a new controller does not know
+
+An independent model tester restarted controllers on real processes, with 16 partitions. Both figures are measured.
+
+- A restart forgot the wait for further zones, and 6 replicas moved at once to nodes without a zone (0 without the restart). The wait now also begins when a controller starts.
+- A new log leader has no status of a node that stopped earlier, so a controller that started afterwards never heard of it. When the other replica stopped too, 8 partitions
+  waited for the node timeout. One silent replica with a status now starts the repair. If none has one, the cluster may be starting, and the timeout still applies.

@@ -215,8 +215,12 @@ class LayoutPlacer {
       return view_.is_node_dead(name) ||
              (view_.nodes.find_status(name) != nullptr && !view_.nodes.is_responsive(name));
     };
-    return is_serving_ && !partition.replicas().empty() &&
-           std::ranges::all_of(partition.replicas(), is_lost);
+    const auto is_silent = [&](const std::string& name) {
+      return view_.is_node_dead(name) || !view_.nodes.is_responsive(name);
+    };
+    // Replicas that all lack a status may be starting with the cluster.
+    return is_serving_ && std::ranges::any_of(partition.replicas(), is_lost) &&
+           std::ranges::all_of(partition.replicas(), is_silent);
   }
 
   std::size_t get_target_count(int index) const {

@@ -4,7 +4,6 @@
 // a pause of the controller itself therefore makes no node look dead.
 #pragma once
 
-#include <limits>
 #include <map>
 #include <span>
 #include <string>
@@ -51,7 +50,8 @@ class NodeTable {
   // True if the node has kept sending heartbeats since `silent_name` stopped, so that the two have
   // not failed together.
   bool has_outlived(const std::string& name, const std::string& silent_name) const;
-  // The time since a node last reported another zone than before.
+  // The time since a node last reported another zone than before, or since the first observation,
+  // which a change may have just preceded.
   TimeMs get_zone_change_age_ms() const { return observed_time_ms_ - zone_change_time_ms_; }
 
   // True if the node is responsive and serves every segment of `partition`.
@@ -82,7 +82,7 @@ class NodeTable {
   std::map<std::string, Entry> entries_;
   TimeMs observed_time_ms_ = 0;
   TimeMs last_update_time_ms_ = -1;
-  TimeMs zone_change_time_ms_ = std::numeric_limits<TimeMs>::min() / 2;
+  TimeMs zone_change_time_ms_ = 0;
 };
 
 }  // namespace kestrel::planner

@@ -143,6 +143,17 @@ TEST_F(ZoneTest, RollingDeclarationMovesOnlyTheReplicasThatMustMove) {
   EXPECT_LE(replicas.size() - before.size(), required_count + 1);
 }
 
+TEST_F(ZoneTest, RestartedControllerWaitsForTheRemainingZoneDeclarations) {
+  add_machines(6, kZoneMachine);
+  import_corpus(16'000'000);
+  for (int index = 0; index < 3; ++index) set_zone(index, "a");
+  ASSERT_GT(count_partitions_in_one_zone(), 0);
+  expect_stable_placement();
+  planners.clear();
+  expect_stable_placement();
+  EXPECT_TRUE(run_until([&] { return count_partitions_in_one_zone() == 0; }, 120));
+}
+
 TEST_F(ZoneTest, RepairAndReturnOfAZoneKeepTwoZones) {
   add_machines(9, kZoneMachine);
   declare_zones(3);
@@ -210,6 +221,23 @@ TEST_F(ZoneTest, PartitionWithoutAReplicaGetsOneAtOnce) {
   for (const std::string& name : lost_names) nodes[name].is_silent = false;
   run_for_seconds(20);
   EXPECT_EQ(list_replicas().size(), before.size());
+}
+
+TEST_F(ZoneTest, ReplicaWithoutAStatusDelaysTheRepairOnlyIfNoOtherHasOne) {
+  add_machines(6, kZoneMachine);
+  import_corpus(16'000'000);
+  const auto lost_names = current.hot().partitions(0).replicas();
+  // A new log leader has no status of a node that stopped before its term.
+  nodes.erase(lost_names[0]);
+  auto late_node = nodes.extract(lost_names[1]);
+  planners.clear();
+  run_for_seconds(10);
+  EXPECT_EQ(current.hot().partitions(0).replicas_size(), 2);
+  nodes.insert(std::move(late_node));
+  run_for_seconds(5);
+  nodes.at(lost_names[1]).is_silent = true;
+  run_for_seconds(4);
+  EXPECT_EQ(current.hot().partitions(0).replicas_size(), 3);
 }
 
 TEST_F(ZoneTest, PauseOfEveryNodeMovesNothing) {
