@@ -205,7 +205,7 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
   };
   EXPECT_GE(measure_recall(make_absent_item), kMinRecall);
   // In so small a segment, the search for the best match follows the true bounds of the cells.
-  EXPECT_LT(mean_distance_count_, kLargeRowCount);
+  EXPECT_LT(mean_distance_count_, kLargeRowCount * 3 / 4);
   // With a match from another segment, only the rule for the hits decides the scan.
   std::size_t distance_count = 0;
   const index::Hit match{.product_id = kLargeRowCount, .score = 0.995F};
@@ -216,7 +216,7 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
     search_unchecked(query, {&match, 1});
     distance_count += statistics_.distance_count;
   }
-  EXPECT_LT(distance_count / 100, kLargeRowCount / 4);
+  EXPECT_LT(distance_count / 100, kLargeRowCount / 5);
 }
 
 TEST_F(SegmentSearchTest, FindsTheGarmentOnAnotherBackground) {
