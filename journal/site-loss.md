@@ -52,3 +52,9 @@ are copied on the same cores meanwhile. A year of history and larger catalogs we
 `simulate site` restores a copy of the store about 65 times per seed, three times in four during a job. Its first 1,600 seeds found no fault, and
 each of 22 mutants is detected, 9 of them by it within 40 seeds. `LostStoreTest` scripts forced recoveries, deposed leaders and damage, and
 `test_site_loss.py` runs real processes on a directory and on MinIO.
+
+## An inconsistent checkpoint aborted every replica
+
+The fuzzer of log commands found that adopting a checkpoint whose state contradicts its history failed a check, on every replica and at
+every start. A temporary state machine now loads the checkpoint first, and the command is rejected if that fails. So the state is parsed
+twice, which the times above do not include.

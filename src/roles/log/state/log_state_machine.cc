@@ -399,17 +399,28 @@ pb::AppendResponse LogStateMachine::adopt_checkpoint(const pb::CheckpointAdoptio
         fmt::format("cannot adopt a checkpoint: position={} part_count={} expected={}",
                     state_.position, restored_parts_.size(), adoption.part_count()));
   }
-  archive::StateBlockReader reader(std::exchange(restored_parts_, {}));
-  pb::LogSnapshotBlock history;
-  history.set_format_version(kSnapshotFormatVersion);
-  *history.mutable_restored_history() = adoption.history();
-  std::optional<std::string> first_block = history.SerializeAsString();
-  const Status status = restore_snapshot(index, [&]() -> Result<std::optional<std::string>> {
-    if (first_block) return std::exchange(first_block, std::nullopt);
-    return reader.read_block();
-  });
-  KESTREL_CHECK(status.ok() && state_.position == adoption.history().last_position(),
-                "inconsistent checkpoint: position={} {}", state_.position, get_message(status));
+  const archive::StateBlockReader::Parts parts = std::exchange(restored_parts_, {});
+  const auto load_checkpoint = [&](LogStateMachine& machine) -> Status {
+    archive::StateBlockReader reader(parts);
+    pb::LogSnapshotBlock history;
+    history.set_format_version(kSnapshotFormatVersion);
+    *history.mutable_restored_history() = adoption.history();
+    std::optional<std::string> first_block = history.SerializeAsString();
+    RETURN_IF_ERROR(machine.restore_snapshot(index, [&]() -> Result<std::optional<std::string>> {
+      if (first_block) return std::exchange(first_block, std::nullopt);
+      return reader.read_block();
+    }));
+    if (machine.state_.position == adoption.history().last_position()) return {};
+    return make_error(StatusCode::kDataLoss, "position={} expected={}", machine.state_.position,
+                      adoption.history().last_position());
+  };
+  // A failed load leaves a partial state, so a temporary machine tries it first.
+  if (const Status status = load_checkpoint(*std::make_unique<LogStateMachine>()); !status.ok()) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          fmt::format("inconsistent checkpoint: {}", get_message(status)));
+  }
+  const Status status = load_checkpoint(*this);
+  KESTREL_CHECK(status.ok(), "the checkpoint loaded only once: {}", get_message(status));
   return make_acceptance(state_.position);
 }
 

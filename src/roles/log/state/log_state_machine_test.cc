@@ -394,6 +394,16 @@ TEST_F(LogStateMachineTest, RestoredRecordsKeepTheirVersionsAndAges) {
               ElementsAre(1));
 }
 
+TEST_F(LogStateMachineTest, InconsistentCheckpointIsRejected) {
+  machine = std::make_unique<LogStateMachine>();
+  pb::LogCommand command;
+  command.mutable_adopt_checkpoint()->mutable_history()->set_last_position(7);
+  const pb::AppendResponse response = apply_command(command);
+  EXPECT_EQ(response.outcome(), pb::APPEND_OUTCOME_INVALID);
+  EXPECT_THAT(response.message(), testing::HasSubstr("inconsistent checkpoint"));
+  EXPECT_EQ(machine->get_summary().state.position, 0);
+}
+
 TEST_F(LogStateMachineTest, FullVersionTableRefusesTheWholeWrite) {
   machine = std::make_unique<LogStateMachine>(
       nullptr, kMaxKeyCount, RecordIndex::kMaxBlockEntryCount, /*max_version_count=*/1);
