@@ -89,6 +89,9 @@ for an estimated 30% more work without a match.
 Another seed gave 0.941 to 0.964. The same tester found that a category far from the query cost 14 ms instead of 1.8,
 because the scan opened every hidden node in its ball. It now yields to the exact scan once its nodes have cost as much: 2.1 ms.
 
+With commit `97ae791`, the weights 0.8, 0.95, 1.05, 1.1, 1.15 and 1.2 gave 0.979, 0.987, 0.952, 0.941, 0.927 and 0.929, alike with 1 to 8 threads.
+So 0.8 became an ordinary test, and the expected failure has 1.15. Why the failing weights moved was not examined.
+
 ## What failed
 
 | Attempt | Result |

@@ -1,6 +1,7 @@
 """A query between a sparse cluster and the dense rows has hits in both."""
 
 import numpy as np
+import pytest
 
 from bench.recall.corpus import Corpus, normalize_vectors
 from bench.recall.shapes import sample_directions
@@ -23,5 +24,6 @@ def measure_recall_between_regions(cluster, dense_weight):
     return measure_recall(cluster.gateway, rows, queries, position)
 
 
-def test_hot_tier_finds_the_hits_of_both_regions(cluster):
-    assert measure_recall_between_regions(cluster, dense_weight=0.95) >= 0.96
+@pytest.mark.parametrize("dense_weight", [0.8, 0.95])
+def test_hot_tier_finds_the_hits_of_both_regions(cluster, dense_weight):
+    assert measure_recall_between_regions(cluster, dense_weight) >= 0.96
