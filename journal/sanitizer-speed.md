@@ -23,6 +23,9 @@ Measured once each, in user CPU seconds, on a busy 32-vCPU AMD EPYC virtual mach
 With LLVM's runtime, the unfixed code still reported that race. All tests of both sanitizer builds then took 8,474 core-seconds,
 against about 22,000 (estimated by subtracting the release build's). No test was removed or changed.
 
+On 32 otherwise idle cores, the unit tests of all three builds now take 5.9 minutes. A whole run took 19.2 minutes with a warm compiler cache.
+A cold cache adds about 6,000 core-seconds, so the limit of 20 minutes is probably still missed by about 3 (extrapolated).
+
 Leaving the kernels uninstrumented was not tried, for the same reason as clang's TSan.
 
 ## What failed
