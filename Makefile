@@ -28,7 +28,8 @@ UNITY_JOB_COUNT := $(shell echo $$((($(CORE_COUNT) + 2) / 3)))
 # A test with time bounds gets four cores.
 TIMED_WORKER_COUNT := $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) / 4)))
 FUNCTIONAL_WORKER_COUNT := $(shell echo $$(((3 * $(CORE_COUNT) + 3) / 4)))
-PYTEST := $(WITH_PRIVATE_MOUNTS) pytest --durations=0 --durations-min=5
+# By default, NumPy spins on every core in every worker, which starves the clusters.
+PYTEST := $(WITH_PRIVATE_MOUNTS) env OPENBLAS_NUM_THREADS=1 pytest --durations=0 --durations-min=5
 
 export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)

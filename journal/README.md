@@ -114,6 +114,7 @@ are single runs on a loaded machine, and show only large effects.
 
 - [simulation](simulation.md): Deterministic simulation
 - [fault-testing](fault-testing.md): The history checker and fault campaigns
+- [two-tests-that-failed-on-a-busy-machine](two-tests-that-failed-on-a-busy-machine.md): A count that grew with time, a 429 in a set-up, and BLAS threads
 - [operations-campaign](operations-campaign.md): The guarantees during operator procedures
 - [import-check](import-check.md): The history checker's model of the bulk import
 - [code-audit](code-audit.md): Bugs found by reading release 0.1.0

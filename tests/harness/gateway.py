@@ -1,10 +1,11 @@
 """One method for each endpoint of docs/api.md. Writes return their log position."""
 
+import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 from tests.harness.polling import wait_until
-from tests.harness.transport import HttpClient, Json
+from tests.harness.transport import ApiError, HttpClient, Json
 
 MAX_WRITE_ITEMS = 1000
 DEFAULT_BUYER = {"id": "7", "region": "DE"}
@@ -22,6 +23,23 @@ class Gateway(HttpClient):
 
     def upload_images(self, images: Iterable[Json]) -> int:
         return self.write_items("/v1/images", "images", images)
+
+    def load_items(self, path: str, field: str, items: Iterable[Any]) -> int:
+        """Like write_items, but repeat a batch that gets 429, as a bulk client must."""
+        values = list(items)
+        positions = []
+        for start in range(0, len(values), MAX_WRITE_ITEMS):
+            body = {field: values[start : start + MAX_WRITE_ITEMS]}
+            deadline = time.monotonic() + 60
+            while (response := self.send_request("POST", path, body)).status != 200:
+                if response.status != 429 or time.monotonic() > deadline:
+                    raise ApiError(path, response)
+                time.sleep(0.1)
+            positions.append(int(response.body["log_position"]))
+        return positions[-1]
+
+    def load_images(self, images: Iterable[Json]) -> int:
+        return self.load_items("/v1/images", "images", images)
 
     def replace_product(self, product_id: int, images: Iterable[Json], merchant_id: int = 1) -> int:
         """Take each image's ID, vector and category from an upload item."""

@@ -19,10 +19,10 @@ def fill_tiers(cluster: Cluster, cold_images: Sequence[Json], hot_images: Sequen
     merchant_ids = {image["merchant_id"] for image in (*cold_images, *hot_images)}
     position = gateway.change_visibility(merchant_ids, mode="public")
     if cold_images:
-        gateway.run_handoff(gateway.upload_images(cold_images))
+        gateway.run_handoff(gateway.load_images(cold_images))
         position = int(gateway.get_status()["commit_position"])
     if hot_images:
-        position = gateway.upload_images(hot_images)
+        position = gateway.load_images(hot_images)
     for each_gateway in cluster.gateways:
         each_gateway.count_images(position)
     return position

@@ -18,11 +18,10 @@ def test_searches_among_delisted_rows_fit_a_hot_node(start_cluster):
     gateway.change_visibility([1], mode="public")
     for first_id in range(0, image_count, 1000):
         vectors = enumerate(generator.integers(-99, 99, (1000, 64)).tolist(), first_id)
-        gateway.upload_images(
+        gateway.load_images(
             [{"image_id": i, "product_id": i, "merchant_id": 1, "vector": v} for i, v in vectors]
         )
-    for first_id in range(1000, image_count, 1000):
-        position = gateway.delist_products(range(first_id, first_id + 1000))
+    position = gateway.load_items("/v1/products/delist", "product_ids", range(1000, image_count))
     wait_for_count(gateway, position)
 
     def search_vector(vector):

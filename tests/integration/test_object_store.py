@@ -53,7 +53,7 @@ def test_every_node_recovers_from_the_store_after_the_log_is_trimmed(cluster):
         return max(sum(list_file_sizes(directory).values()) for directory in directories)
 
     initial_bytes = get_largest_log_bytes()
-    position = gateway.upload_images(IMAGES[2000:] * 25)
+    position = gateway.load_images(IMAGES[2000:] * 25)
     vector_bytes = 50_000 * 128
     wait_until(lambda: get_largest_log_bytes() < initial_bytes + vector_bytes / 2, "trimmed log")
 
@@ -75,14 +75,21 @@ def test_every_node_recovers_from_the_store_after_the_log_is_trimmed(cluster):
 def test_garbage_collection_removes_replaced_segments_only(cluster, minio):
     fill_tiers(cluster, IMAGES[:2000], IMAGES[2000:])
     cluster.gateway.run_rebuild()
-    object_count = len(minio.list_keys())
+
+    def list_keys(prefix):
+        return {key for key in minio.list_keys() if key.startswith(prefix)}
+
     # Leftovers of the last build that fill more than one page of a listing.
-    minio.put_empty_objects(
-        max(key for key in minio.list_keys() if key.startswith("builds/")), 1100
-    )
+    minio.put_empty_objects(max(list_keys("builds/")), 1100)
+    replaced_keys = list_keys("builds/")
     for _ in range(5):
         cluster.gateway.run_rebuild()
-    wait_until(lambda: len(minio.list_keys()) <= object_count, "garbage collection")
+    # Each tier has one index and one row file, and the checkpoint has a header and one part.
+    wait_until(
+        lambda: (len(list_keys("builds/")), len(list_keys("log/checkpoints/"))) == (4, 2),
+        "garbage collection",
+    )
+    assert not replaced_keys & list_keys("builds/")
     cluster.restart_nodes("hot-0", "hot-1", "cold-0", "cold-1", "builder-0", erase_disk=True)
     assert cluster.gateway.count_images() == (2000, 2000)
     cluster.gateway.run_rebuild()

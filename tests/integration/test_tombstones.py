@@ -51,7 +51,7 @@ def test_replica_that_missed_deletes_catches_up_before_it_answers(start_cluster,
     (cluster.kill_nodes if is_killed else cluster.pause_nodes)(stale_node)
     gateway.delete_images(range(0, 3000, 3))
     # These replacements make the log trim the deletes.
-    gateway.upload_images(IMAGES[1501::3] * 40)
+    gateway.load_images(IMAGES[1501::3] * 40)
     time.sleep(5)
     log_nodes = [node for node in gateway.get_status()["nodes"] if node["role"] == "log"]
     assert all(node["metrics"]["log_first_entry_index"] > 1 for node in log_nodes)
