@@ -40,6 +40,7 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
     case pb::Write::kChangeProductAttributes:
     case pb::Write::kChangeVisibility:
     case pb::Write::kDeclareAttributes:
+    case pb::Write::kErase:
     case pb::Write::kImportVersions:
     case pb::Write::kUpdateManifest:
     case pb::Write::KIND_NOT_SET:
