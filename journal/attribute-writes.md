@@ -79,3 +79,10 @@ of 4,000 units was many seconds of work, and the cold tier may not slow writes b
 unapplied, would limit every product to 8 changes a second. `ChangeTracker` instead admits two runs of 64, so the next run
 is admitted while a heartbeat confirms the last. The same flood then runs at about 200 writes a second, and delistings are searchable within 0.24 s. A product
 with a million images, or many large ones at once, can still delay the nodes for seconds (extrapolated).
+
+## An import's version after an older change
+
+Found by reading, and reproduced in the state machine for both targets. `--as-uploads` reads the log, finds no change older than its files, and
+sends their versions. A change with a lower version in between kept its value, and the imported version then made the newer event stale for good.
+The log already rejected such a write after a replacement, but its window held no versions of attribute changes. It now does, at up to 11 bytes
+per change, so the import reads the log again and refuses. Test: `VersionIsRejectedAfterAnUncheckedOlderChangeOfAttributes`.

@@ -377,6 +377,39 @@ TEST(ImportedWriteTest, VersionsApplyAtTheCommitOrNeverAndReplaceNone) {
   }
 }
 
+// The imported version would make the event stale that replaces the older change's value.
+TEST(ImportedWriteTest, VersionIsRejectedAfterAnUncheckedOlderChangeOfAttributes) {
+  using namespace attributes;
+  constexpr int kImportedVersion = 7;
+  for (const auto target : {pb::ATTRIBUTE_TARGET_PRODUCT, pb::ATTRIBUTE_TARGET_MERCHANT}) {
+    SCOPED_TRACE(get_target_name(target));
+    LogFixture log;
+    log.update_manifest([](auto& next) { next.set_feature_level(manifest::kAttributeLevel); });
+    log.apply_live_write(make_declaration("number", pb::ATTRIBUTE_TYPE_INTEGER, target));
+    const auto make_change = [&](std::uint64_t id, std::optional<int> version) {
+      return make_attribute_write(target,
+                                  {make_attribute_change(id, {make_integer_value(0, 5)}, version)});
+    };
+    const auto import_after_change = [&](std::uint64_t id, const pb::Write& change) {
+      pb::Write imported = make_change(id, kImportedVersion);
+      if (target == pb::ATTRIBUTE_TARGET_PRODUCT) {
+        imported = make_version_import(0, {id});
+        imported.mutable_import_versions()->set_kind(pb::VERSION_KIND_IMAGES);
+      }
+      imported.mutable_import_origin()->set_checked_position(log.follower.position);
+      log.apply_live_write(change);
+      log.restart_machine();
+      return log.apply_write(imported);
+    };
+    EXPECT_EQ(import_after_change(1, make_change(1, kImportedVersion - 1)),
+              pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+    EXPECT_EQ(import_after_change(2, make_change(2, kImportedVersion)),
+              pb::APPEND_OUTCOME_ACCEPTED);
+    EXPECT_EQ(import_after_change(3, make_change(3, {})), pb::APPEND_OUTCOME_ACCEPTED);
+    EXPECT_EQ(import_after_change(4, make_change(5, 1)), pb::APPEND_OUTCOME_ACCEPTED);
+  }
+}
+
 TEST(ImportedWriteTest, OnlyAnImportThatWritesItsFilesStagesAndOnlyAdds) {
   LogFixture log;
   const auto apply_staged = [&](pb::Write write, std::uint64_t import_id) {

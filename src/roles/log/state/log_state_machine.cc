@@ -480,9 +480,9 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
                           "a bulk import is in progress; import further modes, rules, delistings "
                           "or versions after it has committed");
   }
+  if (checks_import_conflicts() && !overrides_.are_versions_current(write))
+    return make_outdated_rejection(origin);
   if (write.has_import_versions()) {
-    if (checks_import_conflicts() && !overrides_.are_versions_current(write))
-      return make_outdated_rejection(origin);
     const VersionTable& table =
         origin.import_id() != 0 && staged_versions_ ? *staged_versions_ : versions_;
     const Status status = table.check_import(write.import_versions());

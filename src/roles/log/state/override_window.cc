@@ -5,8 +5,18 @@
 namespace kestrel::log {
 namespace {
 
-// Adds what precedes_imported_version reads to `overrides`, the extract of `write`.
+// Adds what are_versions_current reads to `overrides`, the extract of `write`.
 void add_versions(const pb::Write& write, pb::Write& overrides) {
+  for (int index = 0; const auto& change : write.change_product_attributes().changes()) {
+    auto& copy = *overrides.mutable_change_product_attributes()->mutable_changes(index++);
+    if (change.has_version()) copy.set_version(change.version());
+  }
+  for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
+    if (!change.has_version() || write.has_import_origin()) continue;
+    pb::AttributeChange& copy = *overrides.mutable_change_merchant_attributes()->add_changes();
+    copy.set_id(change.id());
+    copy.set_version(change.version());
+  }
   if (write.versions().empty()) return;
   if (write.has_upload_images()) {
     overrides.mutable_upload_images()->add_merchant_ids(write.upload_images().merchant_ids(0));
@@ -39,6 +49,29 @@ bool precedes_imported_version(const pb::Write& overrides, const pb::VersionList
     if (precedes_item(kind, change.merchant_id(), index++)) return true;
   }
   return false;
+}
+
+using VersionsById = absl::flat_hash_map<std::uint64_t, std::uint64_t>;
+
+// Returns the versions up to which the imported write makes changes of attributes stale.
+VersionsById list_attribute_versions(const pb::Write& write) {
+  VersionsById versions;
+  const pb::VersionList& list = write.import_versions();
+  for (int index = 0; list.kind() == pb::VERSION_KIND_IMAGES && index < list.ids_size(); ++index)
+    versions[list.ids(index)] = list.versions(index);
+  for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
+    if (change.has_version())
+      versions[change.id()] = std::max(versions[change.id()], change.version());
+  }
+  return versions;
+}
+
+bool has_older_change(const pb::AttributeChanges& changes, const VersionsById& versions) {
+  return std::ranges::any_of(changes.changes(), [&](const pb::AttributeChange& change) {
+    const auto imported = versions.find(change.id());
+    return change.has_version() && imported != versions.end() &&
+           change.version() < imported->second;
+  });
 }
 
 }  // namespace
@@ -102,9 +135,16 @@ bool OverrideWindow::are_rows_current(const pb::Write& write) const {
 
 bool OverrideWindow::are_versions_current(const pb::Write& write) const {
   const LogPosition position = write.import_origin().checked_position();
+  const VersionsById attribute_versions = list_attribute_versions(write);
+  if (!write.has_import_versions() && attribute_versions.empty()) return true;
   return position >= after_position_ && std::ranges::none_of(records_, [&](const auto& record) {
+           const pb::Write& overrides = record->write();
            return record->last_position() > position &&
-                  precedes_imported_version(record->write(), write.import_versions());
+                  (precedes_imported_version(overrides, write.import_versions()) ||
+                   has_older_change(write.has_import_versions()
+                                        ? overrides.change_product_attributes()
+                                        : overrides.change_merchant_attributes(),
+                                    attribute_versions));
          });
 }
 

@@ -29,7 +29,8 @@ class OverrideWindow {
   // Whether no write after checked_position overrides a row of the imported upload or deletion.
   bool are_rows_current(const pb::Write& write) const;
   // Whether no write after checked_position precedes an imported version of another kind, which
-  // would have superseded it in whole or in part. The write's VersionList must be valid.
+  // would have superseded it in whole or in part, or changes attributes with a lower version. The
+  // write must pass record::is_valid_imported_write.
   bool are_versions_current(const pb::Write& write) const;
   SnapshotPart capture_snapshot() const;
 
