@@ -53,6 +53,7 @@ are single runs on a loaded machine, and show only large effects.
 - [masks](masks.md): Reading both tiers at one log position
 - [tail-latency](tail-latency.md): Hedging and the read position
 - [overload](overload.md): Goodput beyond capacity
+- [overload-of-both-tiers](overload-of-both-tiers.md): Admitting searches on machines that hold both tiers
 - [work-budget](work-budget.md): Bounding expensive searches
 - [local-replica](local-replica.md): Preferring the replica on the gateway's machine, and the gateway's wakeups
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries

@@ -137,28 +137,7 @@ class FakeSearchCluster : private Transport {
   TimeMs node_time_ms = 0;
   Clock::duration last_latency = {};
 
- private:
-  void run_next_event(Deadline end) {
-    const Deadline time = std::min({end, coordinator.get_next_wakeup(), events_.begin()->first});
-    now.steady = std::max(now.steady, time);
-    const auto boot_ms = now.steady.time_since_epoch() / std::chrono::milliseconds(1);
-    now.wall_ms += boot_ms - std::exchange(now.boot_ms, boot_ms);
-    if (events_.begin()->first <= now.steady) return events_.extract(events_.begin()).mapped()();
-    if (coordinator.get_next_wakeup() <= now.steady) coordinator.advance_clock(now);
-  }
-
-  void confirm_periodically() {
-    if (is_log_reachable)
-      coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
-    schedule_event(std::chrono::milliseconds(100), [this] { confirm_periodically(); });
-  }
-
-  Clock::duration draw_delay(const FakeNode& node) {
-    const auto extra = node.mean_extra_latency * std::exponential_distribution()(random_);
-    return std::max(node.paused_until - now.steady, {}) + node.latency +
-           std::chrono::duration_cast<Clock::duration>(extra);
-  }
-
+ protected:
   static std::size_t count_hits_above(float score, const pb::ReadRequest& request,
                                       const pb::ReadResponse& response) {
     const auto is_above = [&](float other) { return other > score; };
@@ -198,6 +177,28 @@ class FakeSearchCluster : private Transport {
     }
     if (add_images) add_images(request, response);
     return response;
+  }
+
+ private:
+  void run_next_event(Deadline end) {
+    const Deadline time = std::min({end, coordinator.get_next_wakeup(), events_.begin()->first});
+    now.steady = std::max(now.steady, time);
+    const auto boot_ms = now.steady.time_since_epoch() / std::chrono::milliseconds(1);
+    now.wall_ms += boot_ms - std::exchange(now.boot_ms, boot_ms);
+    if (events_.begin()->first <= now.steady) return events_.extract(events_.begin()).mapped()();
+    if (coordinator.get_next_wakeup() <= now.steady) coordinator.advance_clock(now);
+  }
+
+  void confirm_periodically() {
+    if (is_log_reachable)
+      coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
+    schedule_event(std::chrono::milliseconds(100), [this] { confirm_periodically(); });
+  }
+
+  Clock::duration draw_delay(const FakeNode& node) {
+    const auto extra = node.mean_extra_latency * std::exponential_distribution()(random_);
+    return std::max(node.paused_until - now.steady, {}) + node.latency +
+           std::chrono::duration_cast<Clock::duration>(extra);
   }
 
   void send_read(const NodeEndpoint& endpoint, AttemptId attempt_id,

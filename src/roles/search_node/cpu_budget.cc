@@ -29,6 +29,8 @@ constexpr double kMinYieldingShare = 0.2;
 constexpr double kYieldingFactor = 1 / kMinYieldingShare - 1;
 // With more idle time than this, run-queue delay comes from bursts, and a pause helps no process.
 constexpr double kSaturatedIdleShare = 0.05;
+// While a builder gets more than this, it is the process that a pause would help.
+constexpr double kMaxLowPriorityShare = 0.25;
 
 }  // namespace
 
@@ -70,8 +72,9 @@ void CpuBudget::add_thread_times(Clock::duration cpu_time, Clock::duration run_q
   if (has_quota_ || is_yielding_) thread_credit_ -= cpu_time;
 }
 
-void CpuBudget::set_machine_idle_share(double idle_share) {
-  is_yielding_ = yields_cpu_ && idle_share < kSaturatedIdleShare;
+void CpuBudget::set_machine_load(const MachineLoad& load) {
+  is_yielding_ = yields_cpu_ && load.idle_share < kSaturatedIdleShare &&
+                 load.low_priority_share < kMaxLowPriorityShare;
 }
 
 Clock::duration CpuBudget::predict_background_duration(Clock::duration cpu_time) const {

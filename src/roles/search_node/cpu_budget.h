@@ -7,6 +7,12 @@
 
 namespace kestrel::search_node {
 
+// The recent use of the cores on which a thread may run.
+struct MachineLoad {
+  double idle_share = 1;
+  double low_priority_share = 0;  // Of other processes with a positive niceness, such as builders.
+};
+
 // Decides how much CPU time one scheduler thread may use, from what that thread has observed. Free
 // of clocks and I/O. Not thread-safe. See journal/read-scheduler.md.
 //
@@ -34,9 +40,9 @@ class CpuBudget {
   void add_ordinary_time(Clock::duration duration);
   // Records the kernel's account of the thread since the last call.
   void add_thread_times(Clock::duration cpu_time, Clock::duration run_queue_delay);
-  // Records the recent idle share of the cores that the thread may use.
-  void set_machine_idle_share(double idle_share);
+  void set_machine_load(const MachineLoad& load);
 
+  bool is_yielding() const { return is_yielding_; }
   bool allows_foreground() const {
     return !(has_quota_ || is_yielding_) || thread_credit_ > Seconds();
   }

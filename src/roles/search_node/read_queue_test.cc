@@ -52,7 +52,7 @@ class ReadQueueTest : public testing::Test {
   // `delay_ratio` is the thread's wait for its core, per unit of its own CPU time.
   void run_streams(const std::vector<Stream*>& streams, int delay_ratio = 0) {
     ReadQueue queue(options_);
-    queue.get_cpu_budget().set_machine_idle_share(machine_idle_share_);
+    queue.get_cpu_budget().set_machine_load(machine_load_);
     for (Clock::time_point now(initial_stall_); now.time_since_epoch() < kDuration;) {
       for (Stream* stream : streams) add_arrivals(queue, *stream, now);
       auto* read = static_cast<Read*>(queue.take_read(now));
@@ -112,7 +112,7 @@ class ReadQueueTest : public testing::Test {
 
   ReadQueue::Options options_;
   Clock::duration initial_stall_{};
-  double machine_idle_share_ = 0;
+  MachineLoad machine_load_{.idle_share = 0};
   std::mt19937_64 random_{1};
   std::map<Read*, std::unique_ptr<Read>> reads_;
   std::size_t max_started_count_ = 0;
@@ -320,11 +320,19 @@ TEST_F(ReadQueueTest, YieldingThreadKeepsAFifthOfASharedCore) {
 
 TEST_F(ReadQueueTest, YieldingThreadDoesNotPauseOnAMachineWithIdleTime) {
   options_.cpu.yields_cpu = true;
-  machine_idle_share_ = 0.2;
+  machine_load_.idle_share = 0.2;
   Stream ordinary{.cost = 1ms, .rate = 250};
   run_streams({&ordinary}, /*delay_ratio=*/1);
   EXPECT_EQ(ordinary.get_complete_share(), 1);
   EXPECT_LT(ordinary.get_p99_latency(), 15ms);
+}
+
+TEST_F(ReadQueueTest, YieldingThreadDoesNotPauseForABuilder) {
+  options_.cpu.yields_cpu = true;
+  machine_load_.low_priority_share = 0.5;
+  Stream ordinary{.connection_count = 8};
+  run_streams({&ordinary}, /*delay_ratio=*/1);
+  EXPECT_NEAR(ordinary.cpu_time / kDuration, 0.5, 0.02);
 }
 
 TEST_F(ReadQueueTest, YieldingThreadUsesAllOfItsOwnCore) {

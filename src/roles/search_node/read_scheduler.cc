@@ -157,6 +157,8 @@ void ReadScheduler::send_response(Read& read) {
                     : reject_read(table_.get_state(), read.request,
                                   read.stop_reason.value_or(pb::TARGET_OUTCOME_TIMEOUT));
   response.set_queue_delay_us(read.queue_delay / std::chrono::microseconds(1));
+  response.set_cpu_share(worker_options_.cpu_meter->get_share());
+  response.set_is_yielding(read.is_yielding);
   if (read.request.search().is_exhaustive())
     response.set_exhaustive_cpu_ns(read.cpu_time / std::chrono::nanoseconds(1));
   if (read.request.client_id() == kRecallClientId) return read.respond(std::move(response));

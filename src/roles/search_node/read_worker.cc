@@ -50,6 +50,7 @@ std::unique_ptr<Read> ReadWorker::take_from_queue(ReadQueue::Entry& entry) {
 
 void ReadWorker::finish_read(std::unique_ptr<Read> read) {
   load_.fetch_sub(1, std::memory_order_relaxed);
+  read->is_yielding = queue_.get_cpu_budget().is_yielding();
   options_.finish_read(*read);
 }
 
@@ -107,9 +108,10 @@ void ReadWorker::sample_cpu_times(Clock::time_point now) {
   next_sample_at_ = now + kThreadClockInterval;
   const ThreadTimes times = thread_clock_.read_elapsed_times();
   queue_.get_cpu_budget().add_thread_times(times.cpu_time, times.run_queue_delay);
+  options_.cpu_meter->add_cpu_time(times.cpu_time, now);
   if (!options_.queue.cpu.yields_cpu || now < next_idle_sample_at_) return;
   next_idle_sample_at_ = now + kIdleMeterInterval;
-  queue_.get_cpu_budget().set_machine_idle_share(idle_meter_.read_idle_share());
+  queue_.get_cpu_budget().set_machine_load(idle_meter_.read_load(options_.cpu_meter->get_share()));
 }
 
 bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {

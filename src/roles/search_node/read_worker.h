@@ -19,6 +19,7 @@ struct Read : ReadQueue::Entry {
   ReadWorker* worker = nullptr;              // Of the loop that received it.
   std::optional<pb::ReadResponse> response;  // Set once it has run.
   Clock::duration queue_delay = {};
+  bool is_yielding = false;  // Of the CpuBudget, when the read ended.
   cold::FiberRunner::Fiber* fiber = nullptr;
 };
 
@@ -35,6 +36,8 @@ class ReadWorker {
     std::function<void(Read&)> finish_read;
     // Returns the worker of the node with the lowest get_load().
     std::function<ReadWorker&()> find_least_loaded_worker;
+    // Of all workers of the node.
+    std::shared_ptr<CpuShareMeter> cpu_meter = std::make_shared<CpuShareMeter>();
   };
 
   ReadWorker(rpc::EventLoop& loop, const Options& options);

@@ -3,13 +3,26 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdlib>
 #include <fstream>
 #include <limits>
 #include <utility>
 
 namespace kestrel::search_node {
+namespace {
+
+cpu_set_t get_allowed_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  return cores;
+}
+
+int count_cores(const cpu_set_t& cores) { return std::max(1, CPU_COUNT(&cores)); }
+
+}  // namespace
 
 ThreadTimes ThreadClock::read_elapsed_times() {
   std::array<char, 80> text{};
@@ -22,10 +35,10 @@ ThreadTimes ThreadClock::read_elapsed_times() {
   return {cpu_time - previous.cpu_time, delay - previous.run_queue_delay};
 }
 
-double IdleMeter::read_idle_share() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
+MachineLoad IdleMeter::read_load(double own_share) {
+  const cpu_set_t cores = get_allowed_cores();
   std::int64_t idle_ticks = 0;
+  std::int64_t nice_ticks = 0;
   std::int64_t total_ticks = 0;
   std::ifstream stream("/proc/stat");
   // The first line is the sum of all cores.
@@ -38,10 +51,26 @@ double IdleMeter::read_idle_share() {
       total_ticks += tick_count;
     }
     idle_ticks += ticks[3] + ticks[4];
+    nice_ticks += ticks[1];
   }
   const double idle_time = idle_ticks - std::exchange(idle_ticks_, idle_ticks);
+  const double nice_time = nice_ticks - std::exchange(nice_ticks_, nice_ticks);
   const double total_time = total_ticks - std::exchange(total_ticks_, total_ticks);
-  return total_time > 0 ? idle_time / total_time : 1;
+  if (total_time <= 0) return {};
+  return {.idle_share = idle_time / total_time,
+          .low_priority_share = nice_time / total_time - own_share};
+}
+
+CpuShareMeter::CpuShareMeter() : core_count_(count_cores(get_allowed_cores())) {}
+
+void CpuShareMeter::add_cpu_time(Clock::duration cpu_time, Clock::time_point now) {
+  constexpr std::chrono::duration<float> kAveragingTime{0.2};
+  const MutexLock lock(mutex_);
+  const Clock::duration elapsed = std::max(now, updated_at_) - updated_at_;
+  updated_at_ += elapsed;
+  const float share =
+      get_share() * std::exp(-elapsed / kAveragingTime) + cpu_time / kAveragingTime / core_count_;
+  share_.store(share, std::memory_order_relaxed);
 }
 
 }  // namespace kestrel::search_node

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/types.h"
+#include "roles/search_node/cpu_budget.h"
 
 namespace kestrel::search_node {
 
@@ -26,12 +30,30 @@ class ThreadClock {
 // Reads /proc/stat for the cores on which the calling thread may run.
 class IdleMeter {
  public:
-  // Returns their idle share since the last call, or 1 if the kernel has counted no time.
-  double read_idle_share();
+  // Returns their use since the last call, which is idle if the kernel has counted no time.
+  // `own_share` is that of the caller's process, whose priority is lowered too.
+  MachineLoad read_load(double own_share);
 
  private:
   std::int64_t idle_ticks_ = 0;
+  std::int64_t nice_ticks_ = 0;
   std::int64_t total_ticks_ = 0;
+};
+
+// A moving average of the share of the process's cores that some of its threads use. Thread-safe.
+class CpuShareMeter {
+ public:
+  CpuShareMeter();
+
+  void add_cpu_time(Clock::duration cpu_time, Clock::time_point now);
+  // As of the last add_cpu_time().
+  float get_share() const { return share_.load(std::memory_order_relaxed); }
+
+ private:
+  const int core_count_;
+  Mutex mutex_;
+  Clock::time_point updated_at_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<float> share_ = 0;
 };
 
 }  // namespace kestrel::search_node

@@ -89,11 +89,14 @@ bool ReadCoordinator::is_connecting(Clock::time_point now) const {
 // A backlog in a node's socket is not reported as queueing, so there is also a fixed limit. It
 // makes reads wait before the node's limit of outstanding attempts would fail them.
 bool ReadCoordinator::can_start_read(ClientId client_id, Clock::time_point now) const {
-  const auto& limits = policies_[kHot].concurrency_limits;
-  const auto limit = limits.find(client_id);
-  return limit == limits.end() ||
-         (limit->second.has_free_slot(now) &&
-          limit->second.get_read_count() < NodeHealth::kMaxOutstanding / 2);
+  const auto has_free_slot = [&](Tier tier) {
+    const auto& limits = policies_[tier].concurrency_limits;
+    const auto limit = limits.find(client_id);
+    return limit == limits.end() ||
+           (limit->second.has_free_slot(now) &&
+            limit->second.get_read_count() < NodeHealth::kMaxOutstanding / 2);
+  };
+  return has_free_slot(kHot) && (!contention_.is_contended(now) || has_free_slot(kCold));
 }
 
 std::optional<ReadId> ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback,
@@ -131,6 +134,7 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     ConcurrencyLimit& limit = policy.concurrency_limits[attempt.client_id];
     limit.add_response(get_congestion(*response, attempt.deadline - attempt.sent_at), now.steady);
     limit.share_overload(policy.overloaded_until);
+    contention_.add_response(attempt.tier, *response, now.steady);
     attempt.node->observe_answer(attempt.sent_at);
     // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.
     if (latency && (*latency > attempt.hedge_delay->get_hedge_delay() ||

@@ -15,6 +15,7 @@
 
 #include "roles/gateway/query/freshness.h"
 #include "roles/gateway/query/read_plan.h"
+#include "roles/gateway/query/tier_contention.h"
 
 namespace kestrel::query {
 
@@ -54,6 +55,7 @@ class ReadCoordinator {
 
   // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
   // it overloads the cold tier, the reads beyond its limit wait, and then answer without that tier.
+  // While the tiers contend for cores, either limit makes it false.
   bool can_start_read(ClientId client_id, Clock::time_point now) const;
   // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
   // callback may start reads. Returns nothing if the read has already finished.
@@ -131,6 +133,7 @@ class ReadCoordinator {
   std::deque<NodeHealth> nodes_;  // Indexed by NodeEndpoint::id.
   std::shared_ptr<const ClusterView> view_;
   PerTier<TierPolicy> policies_;
+  TierContention contention_;
   // A Read is too large for malloc's per-thread cache.
   std::pmr::unsynchronized_pool_resource read_memory_{
       {.largest_required_pool_block = 2 * sizeof(Read)}};
