@@ -3,9 +3,11 @@
 import pytest
 
 from kestrel_search import ApiError, Buyer, Client, Rules
-from tests.harness.images import make_vector
+from tests.harness.images import make_images, make_vector
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.processes import run_command
+from tests.integration.scenarios import fill_tiers
+from tests.integration.test_site_loss import lose_site, start_site
 
 VECTORS = [make_vector(1)]
 BOTH_NAMES = '"first".*"second"'
@@ -55,6 +57,19 @@ def test_requests_exports_and_backups_of_another_model_are_refused(start_cluster
     restored.run_cli("restore", "--input", tmp_path / "backup", "--allow-other-model")
     with restored:
         assert sum(restored.gateway.count_images()) == 2
+
+
+def test_lost_store_of_another_model_is_refused(start_cluster, tmp_path):
+    source = start_site(start_cluster, **{"embedding.model": "first"})
+    store = lose_site(source, fill_tiers(source, [], make_images(range(5))))
+    restored = LocalCluster(tmp_path / "restored")
+    options = ("--data-dir", restored.directory, "--set=embedding.model=second")
+    run_command(restored.binary, "local", "--init-only", *options)
+    with pytest.raises(RuntimeError, match=BOTH_NAMES):
+        restored.run_cli("restore", "--input", store)
+    restored.run_cli("restore", "--input", store, "--allow-other-model")
+    with restored:
+        assert restored.gateway.count_images() == (5, 0)
 
 
 def test_cluster_without_the_setting_accepts_any_model(cluster):

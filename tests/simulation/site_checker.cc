@@ -4,6 +4,7 @@
 
 #include "cluster/archive/checkpoint_needs.h"
 #include "cluster/archive/markers.h"
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/ownership/log_permit.h"
@@ -161,7 +162,8 @@ void SiteChecker::check_restore(const backup::LostStore& lost) {
   check_restore_step(lost.copy_recent_records(archive, 1, absl::OkStatus));
   check_restore_step(
       archive::write_descriptor(*context.store, archive::kRestoreMarkerKey, descriptor));
-  check_records(archive, {lost.get_position(), archive::find_replay_position(lost.get_manifest())});
+  check_records(archive,
+                {lost.get_position(), manifest::find_replay_position(lost.get_manifest())});
 
   Scheduler& scheduler = cluster_.scheduler;
   RestoredLog restored;

@@ -249,6 +249,7 @@ class PlannerFixture : public testing::Test {
       segment.set_uploaded_image_count(log.uploaded_image_count);
       segment.set_row_count(row_count / output_count);
       segment.add_row_sets()->set_key_prefix(std::to_string(segment.id()));
+      segment.mutable_row_sets(0)->set_reflected_position(log.position);
       complete_built_segment(manifest::get_tier(spec), segment);
       if (!is_split) continue;
       result.mutable_routing_node()->set_id(spec.partition_id());

@@ -1,5 +1,6 @@
 #include "cluster/archive/checkpoint_needs.h"
 
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
@@ -15,20 +16,11 @@ LogPosition find_serving_position(const pb::Manifest& manifest) {
   return position.value_or(0);
 }
 
-LogPosition find_replay_position(const pb::Manifest& manifest) {
-  LogPosition position = find_serving_position(manifest);
-  for (const pb::Partition* partition : manifest::list_partitions(manifest)) {
-    for (const pb::Segment& segment : partition->segments()) {
-      for (const pb::RowSet& row_set : segment.row_sets())
-        position = std::min(position, row_set.reflected_position());
-    }
-  }
-  return position;
-}
-
 pb::CheckpointNeeds list_checkpoint_needs(const pb::Manifest& manifest) {
   pb::CheckpointNeeds needs;
   needs.set_last_id(manifest.last_id());
+  needs.set_replay_position(manifest::find_replay_position(manifest));
+  needs.set_expired_position(manifest.expired_position());
   for (const std::uint64_t id : manifest::list_needed_build_ids(manifest)) needs.add_build_ids(id);
   return needs;
 }

@@ -12,8 +12,6 @@ namespace kestrel::archive {
 
 // Search nodes replay the records after this position to serve the segments of `manifest`.
 LogPosition find_serving_position(const pb::Manifest& manifest);
-// Likewise for search nodes and builders together.
-LogPosition find_replay_position(const pb::Manifest& manifest);
 
 pb::CheckpointNeeds list_checkpoint_needs(const pb::Manifest& manifest);
 

@@ -64,7 +64,10 @@ TEST(FeatureLevelTest, EveryNewMessageFieldOfTheManifestHasALevel) {
                          "MemoryCapacity.cold_disk", "MemoryCapacity.cold_memory",
                          "MemoryCapacity.hot_memory",
                          // kAttributeLevel
-                         "Segment.attribute_file"));
+                         "Segment.attribute_file",
+                         // Erasures and appending imports, at level 4.
+                         "Manifest.erasure", "AppendedImport.counts", "ImportPlan.append_counts",
+                         "Manifest.appended_imports"));
 }
 
 }  // namespace

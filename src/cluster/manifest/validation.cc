@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 
@@ -135,6 +136,7 @@ Status validate_transition(const pb::Manifest& current, const pb::Manifest& next
   for (const auto& partition : next.cold().partitions()) {
     RETURN_IF_ERROR(validate_cold_partition(partition, next.watermark()));
   }
+  RETURN_IF_ERROR(validate_expiry(current, next));
   return validate_segment_ids(current, next);
 }
 

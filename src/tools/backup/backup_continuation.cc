@@ -1,5 +1,7 @@
 #include "tools/backup/backup_continuation.h"
 
+#include <absl/time/time.h>
+
 #include "tools/backup/chunk_writer.h"
 
 namespace kestrel::backup {
@@ -30,18 +32,29 @@ Result<std::unique_ptr<BackupContinuation>> BackupContinuation::open(
   ASSIGN_OR_RETURN(auto records, StoredRecords::open(std::move(cluster_store), point.max_position));
   std::unique_ptr<BackupContinuation> continuation(
       new BackupContinuation(backup, std::move(records)));
-  // The store may have been lost before it had the backup's last records.
-  if (continuation->records_->get_position() <= backup.position()) return continuation;
-  RETURN_IF_ERROR(continuation->read_backup_log(backup_store));
   pb::BackupDescriptor& descriptor = continuation->descriptor_;
-  RETURN_IF_ERROR(continuation->visit_records(point.max_time_ms.value_or(INT64_MAX),
-                                              [&](const pb::Record& record) {
-                                                descriptor.set_position(record.last_position());
-                                                descriptor.set_time_ms(record.time_ms());
-                                                return Status();
-                                              }));
-  continuation->records_->truncate_history(descriptor.position());
-  return continuation;
+  const LogPosition stored_position = continuation->records_->get_position();
+  // The store may have been lost before it had the backup's last records.
+  if (stored_position > backup.position()) {
+    RETURN_IF_ERROR(continuation->read_backup_log(backup_store));
+    RETURN_IF_ERROR(continuation->visit_records(point.max_time_ms.value_or(INT64_MAX),
+                                                [&](const pb::Record& record) {
+                                                  descriptor.set_position(record.last_position());
+                                                  descriptor.set_time_ms(record.time_ms());
+                                                  return Status();
+                                                }));
+    continuation->records_->truncate_history(descriptor.position());
+  }
+  // Only a later record shows that the store has every write up to max_time_ms.
+  if (!point.max_time_ms || point.max_position || descriptor.position() < stored_position)
+    return continuation;
+  return make_error(
+      StatusCode::kOutOfRange,
+      "the archive has no record after --to-time, so it may lack writes before that "
+      "time; the last state that it can restore has time={}: use --to-position {}",
+      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(descriptor.time_ms()),
+                       absl::UTCTimeZone()),
+      descriptor.position());
 }
 
 Status BackupContinuation::read_backup_log(store::ObjectStore& backup_store) {

@@ -19,7 +19,8 @@ struct RestorePoint {
 class BackupContinuation {
  public:
   // Returns kFailedPrecondition if the store's log is not the backup's, or a bulk import commits in
-  // these records, whose rows neither has. Reads the backup's whole log.
+  // these records, whose rows neither has. Returns kOutOfRange if the store may lack records up to
+  // `point`. Reads the backup's log.
   static Result<std::unique_ptr<BackupContinuation>> open(
       store::ObjectStore& backup_store, const pb::BackupDescriptor& backup,
       std::shared_ptr<store::ObjectStore> cluster_store, RestorePoint point);

@@ -8,6 +8,7 @@
 #include "cluster/archive/checkpoint_needs.h"
 #include "cluster/archive/markers.h"
 #include "cluster/archive/record_history.h"
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/update.h"
 #include "tools/backup/chunk_writer.h"
 
@@ -91,6 +92,7 @@ pb::BackupDescriptor LostStore::make_descriptor() const {
   pb::BackupDescriptor descriptor;
   descriptor.set_position(get_position());
   descriptor.set_time_ms(time_ms_);
+  descriptor.set_embedding_model(records_->get_embedding_model());
   if (!checkpoint_) return descriptor;
   pb::Checkpoint& copy = *descriptor.mutable_checkpoint() = *checkpoint_;
   for (int index = 0; index < copy.parts_size(); ++index)
@@ -151,7 +153,7 @@ Status LostStore::copy_recent_records(archive::Archive& target, std::size_t thre
   const LogPosition serving_position =
       std::min(log_position, archive::find_serving_position(manifest_));
   const LogPosition replay_position =
-      std::min(log_position, archive::find_replay_position(manifest_));
+      std::min(log_position, manifest::find_replay_position(manifest_));
   std::vector<ChunkRange> ranges = records_->list_ranges();
   std::erase_if(ranges, [&](ChunkRange range) { return range.last_position < replay_position; });
   // The cluster can serve without records that only builders read. copy_history reports those.

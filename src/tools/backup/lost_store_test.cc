@@ -337,6 +337,18 @@ TEST_F(LostStoreTest, BackupIsContinuedOnlyByItsOwnHistory) {
   EXPECT_EQ(find_end_position({.max_position = 10}).value(), 8);
   EXPECT_EQ(find_end_position({.max_time_ms = 1100}).value(), 8);
   EXPECT_EQ(find_end_position({.max_time_ms = 1099}).value(), 5);
+  // The store lacks this write, which has the time of its last record.
+  leader.log.upload_images(300, 1);
+  for (const TimeMs time_ms : {1200, 5000}) {
+    EXPECT_THAT(get_message(find_end_position({.max_time_ms = time_ms}).status()),
+                HasSubstr("time=1970-01-01T00:00:01.200Z: use --to-position 11"));
+  }
+  // It also lacks the records of a later backup.
+  descriptor.set_position(14);
+  EXPECT_EQ(find_end_position({}).value(), 14);
+  EXPECT_THAT(get_message(find_end_position({.max_time_ms = 5000}).status()),
+              HasSubstr("use --to-position 14"));
+  descriptor.set_position(5);
 
   ScriptedLeader successor(store);
   successor.log.status.term = 1000;

@@ -258,14 +258,17 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   RETURN_IF_ERROR(target.put_object(run_key, ""));
   const Result<std::vector<std::string>> keys = list_descriptor_keys(input);
   if (!keys.ok()) return make_input_error(keys.status());
+  const auto check_model = [&](std::string_view input_name,
+                               const pb::BackupDescriptor& input_state) {
+    Status status = config::check_embedding_model(input_name, input_state.embedding_model(),
+                                                  cluster.cluster.settings.embedding_model);
+    if (status.ok() || options.allows_other_model) return Status();
+    RETURN_IF_ERROR(target.delete_object(run_key));
+    return status;
+  };
   if (!keys->empty()) {
     ASSIGN_OR_RETURN(const pb::BackupDescriptor backup, select_backup(input, *keys, options));
-    const Status model_status = config::check_embedding_model(
-        "backup", backup.embedding_model(), cluster.cluster.settings.embedding_model);
-    if (!model_status.ok() && !options.allows_other_model) {
-      RETURN_IF_ERROR(target.delete_object(run_key));
-      return model_status;
-    }
+    RETURN_IF_ERROR(check_model("backup", backup));
     return copy_backup(cluster.store, input, backup, options);
   }
   const Result<std::optional<std::string>> cluster_id = read_cluster_id(input);
@@ -281,6 +284,7 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
         "--archive continues a backup, but the input is a cluster's store");
   StoreRestore restore(cluster.store, input, **cluster_id);
   RETURN_IF_ERROR(restore.select_state(options.point.max_position));
+  RETURN_IF_ERROR(check_model("store", restore.get_descriptor()));
   ASSIGN_OR_RETURN(pb::BackupDescriptor copied, restore.copy_state());
   options.on_ready(copied);
   RETURN_IF_ERROR(restore.copy_history());

@@ -28,6 +28,8 @@ class StoredRecords {
 
   const pb::RecordHistory& get_history() const { return history_; }
   LogPosition get_position() const { return history_.last_position(); }
+  // The setting of the leader that wrote the head.
+  const std::string& get_embedding_model() const { return embedding_model_; }
   void truncate_history(LogPosition last_position);
 
   // Visits, in order, the records that end within `range` and the positions that the store lacks.
@@ -50,6 +52,7 @@ class StoredRecords {
   // The position before the first one of each chunk and tail object.
   std::set<LogPosition> object_starts_;
   pb::RecordHistory history_;
+  std::string embedding_model_;
 };
 
 }  // namespace kestrel::backup

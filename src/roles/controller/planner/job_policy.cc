@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
@@ -37,7 +38,7 @@ constexpr double kMaxMaskedFraction = 0.2;
 // Later cold segments are merged once they have this fraction of the first one's rows, before
 // staggering.
 constexpr double kMergeFraction = 0.125;
-// Files of an older format are rebuilt only while fewer jobs run.
+// Files of an older format, or behind refresh_position, are rebuilt only while fewer jobs run.
 constexpr int kMaxJobsForMigration = 4;
 
 // Scales a threshold by a factor in [0.5, 1.5) that is fixed for the partition. All partitions grow
@@ -132,7 +133,10 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
              first.reflected_position() + stagger_threshold(kReplayPositions, partition)) {
     return pb::JOB_KIND_REBUILD;
   }
-  if (manifest.jobs_size() < kMaxJobsForMigration && manifest.handoff_requests().empty() &&
+  if (manifest.jobs_size() >= kMaxJobsForMigration) return std::nullopt;
+  if (manifest::find_replay_position(partition) < manifest.refresh_position())
+    return pb::JOB_KIND_REBUILD;
+  if (manifest.handoff_requests().empty() &&
       manifest.feature_level() >= manifest::kCellFormatLevel && has_older_format(tier, partition)) {
     return pb::JOB_KIND_REBUILD;
   }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/manifest/expiry.h"
 #include "index/common/format_version.h"
 #include "index/common/row_costs.h"
 #include "support/planner_fixture.h"
@@ -88,6 +89,20 @@ TEST_F(PlannerTest, SegmentsOfAnOlderFormatAreRebuiltOnce) {
     EXPECT_NE(get_segment(tier).id(), old_id);
     EXPECT_EQ(manifest::count_pending_builds(current), 0);
   }
+}
+
+TEST_F(PlannerTest, PartitionsBehindTheRefreshPositionAreRebuiltOnce) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(20);
+  const LogPosition position = log.position;
+  ASSERT_LT(current.cold().partitions(0).segments(0).reflected_position(), position);
+  edit_manifest([&](pb::Manifest& next) { next.set_refresh_position(position); });
+  run_for_seconds(20);
+  EXPECT_GE(manifest::find_replay_position(current), position);
+  const std::uint64_t version = current.version();
+  run_for_seconds(20);
+  EXPECT_EQ(current.version(), version);
 }
 
 TEST_F(PlannerTest, HandoffEvictsHotRows) {

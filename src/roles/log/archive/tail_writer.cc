@@ -2,6 +2,7 @@
 
 #include "cluster/archive/checkpoint_needs.h"
 #include "cluster/archive/record_history.h"
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "roles/log/archive/commit_marker.h"
 
@@ -72,7 +73,7 @@ Result<TailWriter::Session> TailWriter::begin_session(const LogState& state,
   }
   // A restore needs no earlier record, and the archiver looks after those.
   RETURN_IF_ERROR(archive_.refresh_listing());
-  const LogPosition needed_position = archive::find_replay_position(*state.manifest);
+  const LogPosition needed_position = manifest::find_replay_position(*state.manifest);
   const std::vector<archive::ChunkRange> gaps = archive_.list_gaps(needed_position);
   const bool ends_earlier = !gaps.empty() && gaps.back().last_position == needed_position;
   session.covered_position = ends_earlier ? gaps.back().after_position : needed_position;
@@ -143,6 +144,7 @@ Result<bool> TailWriter::write_head(Session& session, LogPosition applied_positi
     }
   }
   *tail.mutable_history() = state_machine_.get_index().get_history(key.range.last_position);
+  tail.set_embedding_model(settings_.embedding_model);
   session.keys.insert(key);
   RETURN_IF_ERROR(archive::write_tail_object(*store_, key, tail));
   session.head = key;
