@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <optional>
 
 namespace kestrel::query {
 namespace {
@@ -56,8 +57,8 @@ void IdDirectory::apply_record(const Version& version, std::span<const ImageRow>
   for (std::size_t index = 0; index < partition_ids.size(); ++index) {
     const std::array keys = {make_image_key(rows[index].image_id),
                              make_product_key(rows[index].product_id)};
-    if (fetched_source_ == Source{kHot, partition_ids[index]})
-      fetched_upload_keys_.insert(fetched_upload_keys_.end(), keys.begin(), keys.end());
+    if (const auto fetch = fetches_.find({kHot, partition_ids[index]}); fetch != fetches_.end())
+      fetch->second.insert(fetch->second.end(), keys.begin(), keys.end());
     const auto entry = entries_[kHot].find(partition_ids[index]);
     if (entry == entries_[kHot].end()) continue;
     for (const std::uint64_t key : keys) entry->second.filter.add_key(key);
@@ -74,8 +75,9 @@ void IdDirectory::drop_obsolete_entries(const Topology& next) {
     absl::erase_if(entries_[tier],
                    [&](const auto& entry) { return !valid_ids[tier].contains(entry.first); });
   }
-  if (fetched_source_ && !valid_ids[fetched_source_->tier].contains(get_entry_id(*fetched_source_)))
-    fetched_source_.reset();
+  std::erase_if(fetches_, [&](const auto& fetch) {
+    return !valid_ids[fetch.first.tier].contains(get_entry_id(fetch.first));
+  });
 }
 
 IdDirectory::Version IdDirectory::get_version() const {
@@ -86,13 +88,12 @@ IdDirectory::Version IdDirectory::get_version() const {
 std::vector<PartitionId> IdDirectory::list_candidates(const Topology& topology, Tier tier,
                                                       std::uint64_t key,
                                                       LogPosition min_position) const {
-  const BloomProbe probe(key);
   std::vector<PartitionId> candidate_ids;
   const std::shared_lock lock(mutex_);
   const auto may_contain = [&](std::uint64_t entry_id) {
     const auto entry = entries_[tier].find(entry_id);
     return entry == entries_[tier].end() || entry->second.position > min_position ||
-           entry->second.filter.may_contain(probe);
+           entry->second.filter.may_contain(key);
   };
   const Topology::Layout& layout = topology.layouts[tier];
   for (const PartitionId id : layout.router->get_partition_ids()) {
@@ -116,30 +117,46 @@ std::vector<IdDirectory::Source> IdDirectory::list_stale_sources() const {
 }
 
 void IdDirectory::start_fetch(const Source& source) {
-  abandon_fetch();
   const std::lock_guard lock(mutex_);
   if (version_.topology && std::ranges::count(list_sources(*version_.topology), source) > 0)
-    fetched_source_ = source;
+    fetches_[source].clear();
 }
 
-void IdDirectory::finish_fetch(IdFilter filter, std::uint64_t row_count, LogPosition position) {
+void IdDirectory::finish_fetch(const Source& source, IdFilter filter, std::uint64_t row_count,
+                               LogPosition position) {
   const std::lock_guard lock(mutex_);
-  const std::vector<std::uint64_t> upload_keys = std::exchange(fetched_upload_keys_, {});
-  const std::optional<Source> source = std::exchange(fetched_source_, std::nullopt);
-  if (!source) return;
-  for (const std::uint64_t key : upload_keys) filter.add_key(key);
+  const auto fetch = fetches_.extract(source);
+  if (fetch.empty()) return;
+  for (const std::uint64_t key : fetch.mapped()) filter.add_key(key);
   const std::int64_t spare_row_count =
-      kMinSpareRowCount + row_count / kRowsPerSpareRow - upload_keys.size() / 2;
+      kMinSpareRowCount + row_count / kRowsPerSpareRow - fetch.mapped().size() / 2;
   // A cold segment's file holds the same IDs at every position.
-  entries_[source->tier].insert_or_assign(
-      get_entry_id(*source),
-      Entry{std::move(filter), source->tier == kHot ? position : 0, spare_row_count});
+  entries_[source.tier].insert_or_assign(
+      get_entry_id(source),
+      Entry{std::move(filter), source.tier == kHot ? position : 0, row_count, spare_row_count});
 }
 
-void IdDirectory::abandon_fetch() {
+void IdDirectory::abandon_fetch(const Source& source) {
   const std::lock_guard lock(mutex_);
-  fetched_source_.reset();
-  fetched_upload_keys_ = {};
+  fetches_.erase(source);
+}
+
+bool IdDirectory::drop_oversized_filter(
+    const std::function<double(std::uint64_t)>& get_expected_bytes) {
+  const std::lock_guard lock(mutex_);
+  double max_excess_bytes = 0;
+  std::optional<std::pair<Tier, std::uint64_t>> largest;
+  for (const Tier tier : kTiers) {
+    for (const auto& [id, entry] : entries_[tier]) {
+      const double excess_bytes =
+          entry.filter.get_memory_bytes() - get_expected_bytes(entry.row_count);
+      if (excess_bytes <= max_excess_bytes) continue;
+      max_excess_bytes = excess_bytes;
+      largest = {tier, id};
+    }
+  }
+  if (largest) entries_[largest->first].erase(largest->second);
+  return largest.has_value();
 }
 
 IdDirectory::Usage IdDirectory::get_usage() const {

@@ -4,7 +4,8 @@
 // is only a cache. Free of I/O, and thread-safe. See journal/id-directory.md.
 #pragma once
 
-#include <optional>
+#include <functional>
+#include <map>
 #include <shared_mutex>
 
 #include "base/image_row.h"
@@ -21,7 +22,7 @@ class IdDirectory {
     PartitionId partition_id;
     SegmentId segment_id = 0;  // Cold only.
 
-    bool operator==(const Source&) const = default;
+    auto operator<=>(const Source&) const = default;
   };
   // A manifest and the position of a record at which it is current.
   struct Version {
@@ -45,18 +46,23 @@ class IdDirectory {
 
   // Returns the sources without a filter, or with one that uploads have filled up. Hot ones first.
   std::vector<Source> list_stale_sources() const;
-  // Abandons any earlier fetch. The caller then lists the source's IDs at later versions.
+  // Abandons any earlier fetch of `source`. The caller then lists the source's IDs at later
+  // versions.
   void start_fetch(const Source& source);
   // `filter` was sized for `row_count` rows, and its last page was read at `position`. Has no
   // effect if the source has ceased to exist since start_fetch().
-  void finish_fetch(IdFilter filter, std::uint64_t row_count, LogPosition position);
-  void abandon_fetch();
+  void finish_fetch(const Source& source, IdFilter filter, std::uint64_t row_count,
+                    LogPosition position);
+  void abandon_fetch(const Source& source);
+  // Drops the filter whose memory most exceeds get_expected_bytes(row_count). False if none does.
+  bool drop_oversized_filter(const std::function<double(std::uint64_t)>& get_expected_bytes);
   Usage get_usage() const;
 
  private:
   struct Entry {
     IdFilter filter;
     LogPosition position;  // Rows that were removed before it may be missing.
+    std::uint64_t row_count;
     std::int64_t spare_row_count;
   };
   using EntryMap = absl::flat_hash_map<std::uint64_t, Entry>;
@@ -66,8 +72,8 @@ class IdDirectory {
   mutable std::shared_mutex mutex_;  // Guards every field.
   Version version_;
   PerTier<EntryMap> entries_;  // By partition ID in the hot tier, and by segment ID in the cold.
-  std::optional<Source> fetched_source_;
-  std::vector<std::uint64_t> fetched_upload_keys_;  // Uploaded to it since start_fetch().
+  // The keys that were uploaded to each source since its start_fetch().
+  std::map<Source, std::vector<std::uint64_t>> fetches_;
 };
 
 }  // namespace kestrel::query

@@ -18,7 +18,7 @@ class IdDirectoryTest : public testing::Test, public FakeSearchCluster {
     apply_manifest();
     for (const IdDirectory::Source& source : directory.list_stale_sources()) {
       directory.start_fetch(source);
-      finish_fetch(source.partition_id);
+      finish_fetch(source);
     }
     add_images = [](const pb::ReadRequest& request, pb::ReadResponse& response) {
       for (const pb::SegmentTarget& target : request.targets()) {
@@ -43,10 +43,10 @@ class IdDirectoryTest : public testing::Test, public FakeSearchCluster {
     directory.apply_record(version, {&row, 1});
   }
 
-  void finish_fetch(ImageId image_id) {
-    IdFilter filter(4096);
-    filter.add_key(make_image_key(image_id));
-    directory.finish_fetch(std::move(filter), 1, version.position);
+  void finish_fetch(const IdDirectory::Source& source, std::size_t byte_count = 4096) {
+    IdFilter filter(byte_count, 1);
+    filter.add_key(make_image_key(source.partition_id));
+    directory.finish_fetch(source, std::move(filter), 1, version.position);
   }
 
   std::vector<PartitionId> list_candidates(Tier tier, std::uint64_t key) const {
@@ -92,14 +92,37 @@ TEST_F(IdDirectoryTest, ProductListAsksOnlyThePartitionsOfItsUploads) {
 TEST_F(IdDirectoryTest, UploadDuringAFetchReachesTheNewFilter) {
   directory.start_fetch({kHot, 102});
   upload_image(5, 1, 2);
-  finish_fetch(102);
+  finish_fetch({kHot, 102});
   EXPECT_THAT(list_candidates(kHot, make_image_key(5)), ElementsAre(102));
+}
+
+TEST_F(IdDirectoryTest, ConcurrentFetchesEachKeepTheirUploads) {
+  for (const PartitionId id : {102, 103, 104}) directory.start_fetch({kHot, id});
+  upload_image(5, 1, 2);
+  upload_image(6, 1, 3);
+  directory.abandon_fetch({kHot, 104});
+  for (const PartitionId id : {103, 102}) finish_fetch({kHot, id});
+  EXPECT_THAT(list_candidates(kHot, make_image_key(5)), ElementsAre(102));
+  EXPECT_THAT(list_candidates(kHot, make_image_key(6)), ElementsAre(103));
+}
+
+TEST_F(IdDirectoryTest, OversizedFiltersAreDroppedLargestFirst) {
+  for (const PartitionId id : {102, 103}) {
+    directory.start_fetch({kHot, id});
+    finish_fetch({kHot, id}, 100 * id);
+  }
+  const auto get_expected_bytes = [](std::uint64_t row_count) { return 5000.0 * row_count; };
+  EXPECT_TRUE(directory.drop_oversized_filter(get_expected_bytes));
+  EXPECT_THAT(directory.list_stale_sources(), ElementsAre(IdDirectory::Source{kHot, 103}));
+  EXPECT_TRUE(directory.drop_oversized_filter(get_expected_bytes));
+  EXPECT_FALSE(directory.drop_oversized_filter(get_expected_bytes));
+  EXPECT_THAT(list_candidates(kHot, 7), ElementsAre(102, 103));
 }
 
 TEST_F(IdDirectoryTest, HotFilterExcludesNothingBeforeItsPosition) {
   directory.start_fetch({kHot, 102});
   upload_image(5, 1, 0);
-  finish_fetch(102);
+  finish_fetch({kHot, 102});
   EXPECT_THAT(list_candidates(kHot, 7), IsEmpty());
   EXPECT_THAT(directory.list_candidates(*version.topology, kHot, 7, version.position - 1),
               ElementsAre(102));
@@ -138,31 +161,41 @@ TEST_F(IdDirectoryTest, ImportDropsHotFiltersAndTheFetchInProgress) {
   directory.start_fetch({kHot, 102});
   manifest.set_imported_through_position(500);
   apply_manifest();
-  finish_fetch(102);
+  finish_fetch({kHot, 102});
   EXPECT_THAT(list_candidates(kHot, 7), SizeIs(kFakePartitionCount));
   EXPECT_THAT(list_candidates(kCold, 7), IsEmpty());
 }
 
-TEST(IdFilterTest, HasNoFalseNegativesAndFewFalsePositivesForDenseAndRandomIds) {
+// Returns the share of absent keys that a filter matches, after checking every present one.
+double measure_false_positives(double bytes_per_row, bool is_dense) {
   constexpr std::uint64_t kRowCount = 100'000;
-  for (const bool is_dense : {false, true}) {
-    const auto get_id = [&](std::uint64_t index) { return is_dense ? index : mix_bits(~index); };
-    IdFilter filter(2 * kRowCount);
-    pb::IdPage page;
-    for (std::uint64_t index = 0; index < kRowCount; ++index) {
-      const std::uint64_t delta = get_id(index) - (index > 0 ? get_id(index - 1) : 0);
-      page.add_image_id_deltas(delta);
-      if (index < kRowCount / 4) page.add_product_id_deltas(delta);
-    }
-    filter.add_page(page);
-    std::size_t false_count = 0;
-    for (std::uint64_t index = 0; index < kRowCount; ++index) {
-      ASSERT_TRUE(filter.may_contain(BloomProbe(make_image_key(get_id(index)))));
-      ASSERT_TRUE(filter.may_contain(BloomProbe(make_product_key(get_id(index / 4)))));
-      false_count += filter.may_contain(BloomProbe(make_image_key(get_id(kRowCount + index))));
-    }
-    EXPECT_LT(false_count, kRowCount / 200);
+  const auto get_id = [&](std::uint64_t index) { return is_dense ? index : mix_bits(~index); };
+  IdFilter filter(bytes_per_row * kRowCount, kRowCount);
+  pb::IdPage page;
+  for (std::uint64_t index = 0; index < kRowCount; ++index) {
+    const std::uint64_t delta = get_id(index) - (index > 0 ? get_id(index - 1) : 0);
+    page.add_image_id_deltas(delta);
+    if (index < kRowCount / 4) page.add_product_id_deltas(delta);
   }
+  filter.add_page(page);
+  std::size_t missing_count = 0;
+  double false_count = 0;
+  for (std::uint64_t index = 0; index < kRowCount; ++index) {
+    missing_count += !filter.may_contain(make_image_key(get_id(index)));
+    missing_count += !filter.may_contain(make_product_key(get_id(index / 4)));
+    false_count += filter.may_contain(make_image_key(get_id(kRowCount + index)));
+  }
+  EXPECT_EQ(missing_count, 0);
+  return false_count / kRowCount;
+}
+
+TEST(IdFilterTest, HasNoFalseNegativesAndFewFalsePositivesForDenseAndRandomIds) {
+  for (const bool is_dense : {false, true}) EXPECT_LT(measure_false_positives(2, is_dense), 0.005);
+}
+
+TEST(IdFilterTest, ExcludesMostPartitionsWithLittleMemory) {
+  EXPECT_LT(measure_false_positives(1, /*is_dense=*/true), 0.055);
+  EXPECT_LT(measure_false_positives(0.3, /*is_dense=*/true), 0.42);
 }
 
 }  // namespace
