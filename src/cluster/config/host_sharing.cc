@@ -1,5 +1,7 @@
 #include "cluster/config/host_sharing.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace kestrel::config {
@@ -42,6 +44,17 @@ void limit_default_memory(ClusterConfig& cluster) {
 
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node) {
   return node.role == Role::kCold && has_local_hot_node(cluster, node);
+}
+
+bool is_disk_separate_from_cold_nodes(const ClusterConfig& cluster, const NodeConfig& node) {
+  struct stat own = {};
+  return count_host_nodes(cluster, node, Role::kCold) > 0 &&
+         ::stat(node.data_directory.c_str(), &own) == 0 &&
+         std::ranges::all_of(cluster.nodes, [&](const NodeConfig& other) {
+           struct stat cold = {};
+           return other.role != Role::kCold || other.get_host() != node.get_host() ||
+                  (::stat(other.data_directory.c_str(), &cold) == 0 && cold.st_dev != own.st_dev);
+         });
 }
 
 // Fewer loops find more messages waiting at each wakeup. See journal/local-replica.md.

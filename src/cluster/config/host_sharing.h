@@ -13,6 +13,10 @@ void limit_default_memory(ClusterConfig& cluster);
 // True for a cold node that competes with a hot node for cores.
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node);
 
+// True if the host of `node` has cold nodes, and the data directory of each exists and is on
+// another file system than that of `node`.
+bool is_disk_separate_from_cold_nodes(const ClusterConfig& cluster, const NodeConfig& node);
+
 // Applies the default of gateway.threads, which is lower on the machine of a hot node.
 std::uint64_t choose_gateway_loop_count(const ClusterConfig& cluster, const NodeConfig& node);
 

@@ -21,16 +21,18 @@ std::uint64_t measure_free_bytes(const Path& directory) {
   return std::filesystem::space(directory, error).available;
 }
 
-std::uint64_t compute_disk_reserve_bytes(const pb::Manifest& manifest) {
-  std::vector<const pb::Partition*> partitions = manifest::list_partitions(manifest);
-  for (const pb::Job& job : manifest.jobs()) {
-    std::ranges::copy(manifest::list_staged_partitions(job), std::back_inserter(partitions));
-  }
+std::uint64_t compute_disk_reserve_bytes(const pb::Manifest& manifest, bool has_cold_files) {
   std::uint64_t largest_bytes = 0;
-  for (const pb::Partition* partition : partitions) {
-    for (const pb::Segment& segment : partition->segments()) {
-      largest_bytes = std::max(largest_bytes, segment.index_file().size_bytes());
+  const auto add_layout = [&](const pb::TierLayout& layout) {
+    for (const pb::Partition& partition : layout.partitions()) {
+      for (const pb::Segment& segment : partition.segments())
+        largest_bytes = std::max(largest_bytes, segment.index_file().size_bytes());
     }
+  };
+  for (const Tier tier : kTiers) {
+    if (tier == Tier::kCold && !has_cold_files) continue;
+    add_layout(manifest::get_layout(manifest, tier));
+    for (const pb::Job& job : manifest.jobs()) add_layout(manifest::get_staged_layout(job, tier));
   }
   return 2 * largest_bytes;
 }

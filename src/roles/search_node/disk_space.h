@@ -13,7 +13,7 @@ std::uint64_t measure_directory_bytes(const Path& directory);
 // The maximum value if `directory` does not exist.
 std::uint64_t measure_free_bytes(const Path& directory);
 
-// The free space that hot nodes leave, so that either tier can download its largest file.
-std::uint64_t compute_disk_reserve_bytes(const pb::Manifest& manifest);
+// The free space that hot nodes leave, so that each tier on the disk can download its largest file.
+std::uint64_t compute_disk_reserve_bytes(const pb::Manifest& manifest, bool has_cold_files);
 
 }  // namespace kestrel::search_node

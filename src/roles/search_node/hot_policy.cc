@@ -58,7 +58,8 @@ class HotPolicy final : public SegmentPolicy {
 
   void set_manifest(const pb::Manifest& manifest) override {
     watermark_ = manifest.watermark();
-    disk_reserve_bytes_ = compute_disk_reserve_bytes(manifest);
+    disk_reserve_bytes_ =
+        compute_disk_reserve_bytes(manifest, !context_.options.has_separate_disk());
   }
 
   Clock::duration maintain_segments() override {

@@ -27,6 +27,10 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .cache_directory = context.node.data_directory / "segments",
           .store = context.store,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
+          .has_separate_disk =
+              [&context] {
+                return config::is_disk_separate_from_cold_nodes(context.cluster, context.node);
+              },
           .thread_count = settings.node_threads,
           .cpu_quota = config::read_cgroup_limits().core_count,
           .yields_cpu = config::should_yield_to_hot_node(context.cluster, context.node),

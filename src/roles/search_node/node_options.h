@@ -29,6 +29,8 @@ struct NodeOptions {
   std::function<void()> request_heartbeat = [] {};
   // Runs when a read starts to wait for a position that the node has not applied.
   std::function<void(LogPosition)> request_position = [](LogPosition) {};
+  // Whether the cold nodes of the host are known to use other disks than this node.
+  std::function<bool()> has_separate_disk = [] { return false; };
 
   std::size_t thread_count = 1;
   double cpu_quota = INFINITY;  // Of the node's cgroup, in cores.

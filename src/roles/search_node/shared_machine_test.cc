@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "roles/search_node/disk_space.h"
 #include "support/search_node_fixture.h"
 
 namespace kestrel::search_node {
@@ -48,6 +49,18 @@ TEST_P(SharedMachineTest, OnlyAHotNodeGivesUpItsFilesWhenTheDiskIsShort) {
   }
   EXPECT_THAT(search_image_ids(10, state.position), testing::Contains(10));
   start_node();
+}
+
+TEST(DiskReserveTest, CountsColdFilesOnlyOnTheirDisk) {
+  pb::Manifest manifest;
+  const auto add_file = [](pb::TierLayout& layout, std::uint64_t byte_count) {
+    layout.add_partitions()->add_segments()->mutable_index_file()->set_size_bytes(byte_count);
+  };
+  add_file(*manifest.mutable_hot(), 10);
+  add_file(*manifest.add_jobs()->mutable_staged_hot(), 20);
+  add_file(*manifest.mutable_cold(), 50);
+  EXPECT_EQ(compute_disk_reserve_bytes(manifest, /*has_cold_files=*/true), 100);
+  EXPECT_EQ(compute_disk_reserve_bytes(manifest, /*has_cold_files=*/false), 40);
 }
 
 class FullColdDiskTest : public SearchNodeFixture {
