@@ -133,6 +133,7 @@ are single runs on a loaded machine, and show only large effects.
 - [scale](scale.md): 300 million images on separate machines
 - [shared-machines-100m](shared-machines-100m.md): 100 million images on eight shared machines
 - [time-at-3b](time-at-3b.md): Where the time goes at 3 billion images
+- [time-at-3b-cells](time-at-3b-cells.md): Where the time goes at 3 billion images, with the cell indexes
 - [endpoint-timing](endpoint-timing.md): The load generator, and each endpoint against release 0.1.0
 - [comparison-with-0.2.0](comparison-with-0.2.0.md): One machine, overload and each endpoint against release 0.2.0
 - [recall-fixes-at-48m](recall-fixes-at-48m.md): The cost of both indexes' recall fixes at 48M images
