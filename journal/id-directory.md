@@ -62,10 +62,26 @@ False positives per filter are calculated for this Bloom filter, and extrapolate
 | 1 | 9.5% | 24 | 32% | 81 |
 | 0.5 | 57% | 144 | 86% | 218 |
 
-Not measured: the time to fill the filters at 3B. It takes about 55,000 sequential requests, so
-roughly 5 minutes at 5 ms each, and 6 GB of traffic per gateway with dense IDs or 25 GB with random ones.
+## Filling the filters, and little memory
+
+At 3B images a gateway [took over 14 minutes](time-at-3b.md) to fill them. It sent one request at a time, and each key missed the cache and the TLB.
+With under 0.5 B per image it kept no filter at all, and once the corpus had outgrown the memory, new segments got none.
+
+Now it fetches four filters at a time, prefetches the blocks of 64 keys, and uses huge pages. A key sets 1 to 7 bits, by the bytes per image, instead of 8.
+When a new filter does not fit, the one that most exceeds its share is dropped, and fetched again at a smaller size.
+Measured once on one filter of 16.8M images with four photos per product, on a busy AMD EPYC virtual machine:
+
+| Bytes per image | Images in 3 GB | ns per key, before | After | False positives, before | After |
+|---|---|---|---|---|---|
+| 2 | 1.5B | 94 | 13 | 0.3% | 0.3% |
+| 1 | 3B | 76 | 8 | 7.4% | 4.8% |
+| 0.5 | 6B | 64 | 6 | 51% | 22% |
+| 0.3 | 10B | No filter | 5 | 100% | 41% |
+
+[The second run at 3B](time-at-3b-cells.md) has the time to fill them.
 
 ## Left open
 
-The filter always sets 8 bits per key, which is too many below 1.5 B per image: 4 would cut the 9.5%
-to about 6%. Gateways do not share or store their filters, so each restart fetches them again.
+No filter in memory can do much better: telling one of 850 partitions takes 10 bits per key. So a gateway for 10B images needs about 10 GB to ask a twentieth of them.
+The next step would be filters on the gateway's disk, written in runs of as many as fit in memory and interleaved within a run, so that a lookup reads one page per run.
+They would also survive a restart, which now fetches them again.
