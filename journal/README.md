@@ -44,6 +44,7 @@ are single runs on a loaded machine, and show only large effects.
 - [cell-speed](cell-speed.md): The speed of the cell scan, and the hot index against SVS, ScaNN and Faiss
 - [hot-cells](hot-cells.md): Cells in the hot index
 - [best-match-radius](best-match-radius.md): The radius of the search for the best match
+- [hits-in-other-regions](hits-in-other-regions.md): Later hits in a second region, or in a tight cluster of another partition
 - [best-match-round](best-match-round.md): One round for the best match
 
 ## Serving

@@ -13,10 +13,10 @@ struct ExpectedWork {
 
 // A change that moves one of these needs the cost check of docs/index-performance.md.
 constexpr ExpectedWork kExpectedWork[] = {
-    {Tier::kHot, true, Method::kHits, 28'300},
-    {Tier::kHot, false, Method::kHits, 40'600},
-    {Tier::kHot, true, Method::kTwoSteps, 36'400},
-    {Tier::kHot, false, Method::kTwoSteps, 112'000},
+    {Tier::kHot, true, Method::kHits, 32'100},
+    {Tier::kHot, false, Method::kHits, 64'200},
+    {Tier::kHot, true, Method::kTwoSteps, 39'700},
+    {Tier::kHot, false, Method::kTwoSteps, 131'800},
     {Tier::kCold, true, Method::kHits, 273'200},
     {Tier::kCold, false, Method::kHits, 284'400},
     {Tier::kCold, true, Method::kTwoSteps, 306'100},

@@ -75,6 +75,40 @@ TEST(TwoStepSearchTest, AlignedProductsKeepTheRecallOfLaterHotHits) {
   EXPECT_GT(measure_quality(indexes, Tier::kHot, data.queries, Method::kTwoSteps).recall, 0.96);
 }
 
+// The query's own partition has a near cell, whose rows the buyer does not see.
+TEST(TwoStepSearchTest, FindsTheHitsInATightClusterOfAnotherPartition) {
+  constexpr std::size_t kQueryCount = 40;
+  const Vector center = cold::perturb_vector({}, 1, 0);
+  std::vector<ImageRow> rows = cold::make_rows(36'000);
+  for (ImageRow& row : rows) {
+    row.product_id = row.image_id;
+    Vector vector = decode_half_vector(row.vector);
+    for (std::size_t axis = 0; axis < kDimension; ++axis)
+      vector[axis] = center[axis] + 0.15F * vector[axis];
+    row.vector = encode_half_vector(cold::perturb_vector(vector, 0.01, ~row.image_id));
+  }
+  const IndexPair indexes(rows, kThreadCount);
+  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
+  for (const Tier tier : kTiers) {
+    const MeasuredIndex measured = indexes.get_index(tier);
+    double recall = 0;
+    for (std::uint64_t seed = 1; seed <= kQueryCount; ++seed) {
+      const Vector vector = cold::perturb_vector(center, 0.8, seed);
+      index::SearchTarget target{.index = measured.index, .routing_gap = 0.1F};
+      index::HitCollector hits(index::kCalibratedLimit, /*group_by_product=*/true);
+      measured.search_indexes({.vector = vector,
+                               .goal = index::SearchGoal::kHits,
+                               .max_base_distances = {0.02F, 0.02F},
+                               .visibility = &visibility},
+                              {&target, 1}, hits);
+      ASSERT_OK(target.status);
+      recall += Answer{hits.get_hits()}.compute_recall(
+          search_index(indexes.get_index(Tier::kHot), {vector}, Method::kExhaustive).value().hits);
+    }
+    EXPECT_GT(recall / kQueryCount, 0.96) << (tier == Tier::kHot ? "hot" : "cold");
+  }
+}
+
 TEST(SearchPlannerTest, HotWalkYieldsEarlyToACheaperScan) {
   const dataset::Dataset data = dataset::make_background_dataset(60'000, 0, 0);
   const IndexPair indexes(data.rows, kThreadCount);

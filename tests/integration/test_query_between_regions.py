@@ -24,6 +24,6 @@ def measure_recall_between_regions(cluster, dense_weight):
     return measure_recall(cluster.gateway, rows, queries, position)
 
 
-@pytest.mark.parametrize("dense_weight", [0.8, 0.95])
+@pytest.mark.parametrize("dense_weight", [0.8, 0.95, 1.15])
 def test_hot_tier_finds_the_hits_of_both_regions(cluster, dense_weight):
     assert measure_recall_between_regions(cluster, dense_weight) >= 0.96

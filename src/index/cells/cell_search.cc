@@ -24,11 +24,10 @@ CellSearch::CellSearch(const CellIndex& index, const CellQuery& query, NodeScore
     : data_(index),
       balls_(scorer.get_balls()),
       statistics_(statistics),
-      ranking_(index, query.vector),
+      ranking_(index, query.vector, query.max_base_distances),
       scanner_(index, query, scorer, statistics) {
   std::ranges::transform(ranking_.base_distances, query.max_base_distances,
-                         ranking_.base_distances.begin(), std::ranges::min);
-  statistics_.base_distances = ranking_.base_distances;
+                         statistics_.base_distances.begin(), std::ranges::min);
   count_centers(data_.groups.size() + ranking_.near_cells.size());
 }
 
@@ -64,6 +63,13 @@ index::WorkUnits CellSearch::estimate_work() {
 Status CellSearch::scan_near_cells() {
   sort_roughly(ranking_.near_cells);
   return scanner_.scan_cells(ranking_.near_cells, ranking_.get_base(false, kCellStage));
+}
+
+Status CellSearch::scan_nearest_cells(std::size_t cell_count) {
+  sort_roughly(ranking_.near_cells);
+  const std::span cells(ranking_.near_cells);
+  return scanner_.scan_cells(cells.first(std::min(cell_count, cells.size())),
+                             ranking_.get_base(false, kCellStage));
 }
 
 Status CellSearch::scan_groups(bool holds_outliers) {

@@ -22,6 +22,8 @@ class CellSearch {
   // Call each once, in this order.
   Status scan_near_cells();
   Status scan_far_groups();
+  // Replaces both: scans only `cell_count` cells, which are the nearest ones.
+  Status scan_nearest_cells(std::size_t cell_count);
 
  private:
   void count_centers(std::size_t count);

@@ -40,9 +40,18 @@ std::vector<RankedCenter> select_nearest(std::span<const RankedCenter> centers, 
 
 }  // namespace
 
+float GapBase::get_distance(const Ball& ball) const {
+  // Between a hit's offset from its centroid and the query's.
+  constexpr float kCosine = 0.5F;
+  const float squared_height =
+      ball.distance * ball.distance - radius * radius * (1 - kCosine * kCosine);
+  const float cell_distance = radius * kCosine + std::sqrt(std::max(squared_height, 0.0F));
+  return std::min(distance, std::max(max_distance, cell_distance * cell_distance));
+}
+
 CenterLimits make_center_limits(GapBase base, const Ball& ball, Stage stage) {
   const float max_gap = get_max_gap(ball, stage) + base.extra_factor * ball.gap_unit;
-  return {ball.distance, get_gap_origin(base.distance, 0, ball) + max_gap,
+  return {ball.distance, get_gap_origin(base.get_distance(ball), 0, ball) + max_gap,
           ball.min_excess + max_gap};
 }
 
@@ -78,9 +87,11 @@ void sort_roughly(std::vector<RankedCenter>& centers) {
   centers = std::move(sorted);
 }
 
-CenterRanking::CenterRanking(const CellIndex& index, const Vector& query)
+CenterRanking::CenterRanking(const CellIndex& index, const Vector& query,
+                             const BaseDistances& max_base_distances)
     : far_groups(index.groups.size() + kListPadding),
       index_(index),
+      max_base_distances_(max_base_distances),
       query_(encode_query(query)),
       indexes_(far_groups.size()) {
   std::iota(indexes_.begin(), indexes_.end(), 0);
@@ -96,6 +107,8 @@ CenterRanking::CenterRanking(const CellIndex& index, const Vector& query)
   const auto nearest_cells =
       select_nearest(near_cells, index.base_cell_rank + 1, [](auto) { return true; });
   base_distances = {near_groups[0].squared_distance, nearest_cells.back().squared_distance};
+  base_radii_ = {std::sqrt(index.group_centroids[near_groups[0].index].mean_squared_radius),
+                 std::sqrt(index.cell_centroids[nearest_cells.back().index].mean_squared_radius)};
 }
 
 std::size_t CenterRanking::select_cells(std::span<const RankedCenter> groups,

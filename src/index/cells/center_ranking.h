@@ -34,7 +34,14 @@ inline constexpr float kOutlierFactor = 0.15F;
 
 // The base distance of a stage, for one kind of group.
 struct GapBase {
+  // Another partition's base replaces this index's as far as the hits are expected there. It does
+  // not fall below the distance of a cell of this radius that has photos in the ball: a tight
+  // cluster lies wholly beyond the ball's surface, and may still hold all hits.
+  float get_distance(const Ball& ball) const;
+
   float distance;
+  float max_distance = HUGE_VALF;  // See CellQuery::max_base_distances.
+  float radius = 0;                // The root mean square, around the centroid at `distance`.
   float extra_factor = 0;
 };
 
@@ -49,7 +56,8 @@ void sort_roughly(std::vector<RankedCenter>& centers);
 class CenterRanking {
  public:
   // Borrows `index`.
-  CenterRanking(const CellIndex& index, const Vector& query);
+  CenterRanking(const CellIndex& index, const Vector& query,
+                const BaseDistances& max_base_distances = {HUGE_VALF, HUGE_VALF});
 
   // Replaces `cells` by those of `groups` that `limits` admits. Returns the number of all their
   // cells.
@@ -58,7 +66,8 @@ class CenterRanking {
   // Returns the far groups of one kind that `limits` admits, in no order.
   std::vector<RankedCenter> select_groups(bool holds_outliers, const CenterLimits& limits) const;
   GapBase get_base(bool holds_outliers, Stage stage) const {
-    return {base_distances[stage], holds_outliers ? kOutlierFactor : 0};
+    return {base_distances[stage], max_base_distances_[stage], base_radii_[stage],
+            holds_outliers ? kOutlierFactor : 0};
   }
   float measure_cell(std::uint32_t cell) const;
 
@@ -70,6 +79,8 @@ class CenterRanking {
 
  private:
   const CellIndex& index_;
+  const BaseDistances max_base_distances_;
+  std::array<float, kCellStage + 1> base_radii_{};
   const TileKernels& kernels_ = get_tile_kernels();
   simd::Int16Query query_;
   std::vector<std::uint32_t> indexes_;

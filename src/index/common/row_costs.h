@@ -9,11 +9,10 @@
 
 namespace kestrel::index {
 
-// The memory of a loaded index. A hot row takes 150 with four photos per product and 228 with one.
+// The memory of a loaded index. A hot row takes 151 with four photos per product and 230 with one.
 inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
 // Only a hot row with one photo per product and random 64-bit IDs exceeds that, and takes up to
-// this. Imports measure it. Raising the size above instead would split the partitions of running
-// clusters.
+// this. Imports measure it, and the hot capacity assumes it for the rows to come.
 inline constexpr std::uint64_t kMaxHotBytesPerRow = 252;
 // The peak memory of a build, its input rows included. A hot build then uses scratch files.
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {200, 480};

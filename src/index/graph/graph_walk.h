@@ -77,7 +77,8 @@ class GraphWalk {
   // About the cosine of the nearest node of the bottom layer that is queued.
   float get_front_cosine() const { return bottom_->queue.get_front_cosine(); }
   bool is_visited(std::uint32_t index) const {
-    return (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
+    return index < bottom_->node_count &&
+           (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
   }
   float get_nearest_distance() const { return nearest_distance_; }
   // These count from start_search, over all layers.

@@ -50,8 +50,14 @@ inline bool CellScorer::may_reach_balls(const Candidate& node) const {
 }
 
 Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
+  std::span nodes = batch.nodes;
+  if (walk_ != nullptr) {
+    admitted_nodes_.assign(nodes.begin(), nodes.end());
+    std::erase_if(admitted_nodes_, [&](std::uint32_t node) { return walk_->is_visited(node); });
+    nodes = admitted_nodes_;
+  }
   CountedVector<Candidate>& urgent_nodes = buffers_->urgent_nodes;
-  for (std::span remaining = batch.nodes; !remaining.empty() && !is_stopped();) {
+  for (std::span remaining = nodes; !remaining.empty() && !is_stopped();) {
     const std::span indexes = remaining.first(std::min(remaining.size(), kNodesPerCharge));
     remaining = remaining.subspan(indexes.size());
     const float urgent_cosine = get_balls().end()[-1].score;

@@ -3,6 +3,7 @@
 
 #include "base/lease.h"
 #include "index/cells/cell_search.h"
+#include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 #include "index/hot/merchant_bounds.h"
 
@@ -25,6 +26,8 @@ class CellScorer final : public cells::NodeScorer {
   // Offers the rows of the nodes that score_nodes has deferred. Call it after a scan.
   void open_deferred_nodes() { open_nodes(buffers_->deferred_nodes); }
 
+  // Borrows a walk of the same query, which has converged.
+  void skip_visited_nodes(const graph::GraphWalk& walk) { walk_ = &walk; }
   // Once the scorer has spent this much more work, it ends the scan with an error.
   void limit_work(index::WorkUnits work) { max_spent_work_ = matcher_.get_spent_work() + work; }
   bool has_exceeded_work() const { return matcher_.get_spent_work() > max_spent_work_; }
@@ -55,6 +58,8 @@ class CellScorer final : public cells::NodeScorer {
   CandidateQueue queue_;
   std::optional<MerchantBounds> merchant_bounds_;
   Lease<Buffers> buffers_;
+  const graph::GraphWalk* walk_ = nullptr;
+  std::vector<std::uint32_t> admitted_nodes_;
   std::size_t node_count_ = 0;
   index::WorkUnits max_spent_work_ = UINT64_MAX;
 };

@@ -45,6 +45,7 @@ class GraphSearch {
   }
   // The part of that which a scan would not have: without members and scanned nodes.
   std::size_t get_visited_count() const { return walk_->get_distance_count(); }
+  const graph::GraphWalk& get_walk() const { return *walk_; }
   std::size_t get_hop_count() const { return walk_->get_hop_count(); }
   // True if the calibration does not vouch for this walk, as far as it has gone.
   bool needs_scan() const;

@@ -1,7 +1,6 @@
 #include "index/hot/hot_index.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "index/common/row_costs.h"
 #include "support/cpu_time.h"
@@ -172,10 +171,6 @@ TEST_F(HotIndexTest, MemoryIsWithinBounds) {
   }
   EXPECT_LE(measure_bytes_per_row(), 242);  // These image IDs are sparse.
   static_assert(242 <= index::kMaxHotBytesPerRow);
-  // Known issue K58.
-  const std::uint64_t row_bytes = index_->get_usage().memory_bytes / kRowCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_bytes, index::kResidentBytesPerRow[Tier::kHot]),
-                          "row_bytes");
   for (ImageRow& row : data_.rows) {
     row.merchant_id = row.image_id;
     row.category_id = row.position;

@@ -26,6 +26,10 @@ constexpr WorkUnits kHiddenNodeWork = 1000;
 constexpr std::size_t kNearCellCount = 256;
 constexpr WorkUnits kRankedCenterCost = 12;
 constexpr WorkUnits kCellWorkPerSelectionWork = 4;
+// A walk is followed by a scan of this many cells, unless its best match lies within this share of
+// its bound. Such a query is like the stored photos that calibrate the walk.
+constexpr std::size_t kNearestCellCount = 32;
+constexpr float kMaxStoredQueryShare = 0.65F;
 // A gateway passes a best score just below that of the hit.
 constexpr float kScoreTolerance = 1e-6F;
 // A scan for the hits of a random vector costs at least this multiple of a typical one. Its bound
@@ -87,8 +91,10 @@ class IndexSearch {
     if (query_.goal != SearchGoal::kBestMatch) {
       ASSIGN_OR_RETURN(const bool has_hits, search_graph());
       if (!has_hits) return scan_hits(&cells::CalibratedRules::last_hit);
-      if (hits_.get_match_score() >= target_.sufficient_best_score) return {};
-      if (query_.goal == SearchGoal::kHits) return measure_base_distances();
+      if (query_.goal == SearchGoal::kHits ||
+          hits_.get_match_score() >= target_.sufficient_best_score) {
+        return {};
+      }
     }
     // Under a cap, each hit is the best match of a merchant.
     if (hits_.get_max_per_merchant() > 0) return scan_hits(&cells::CalibratedRules::first_hit);
@@ -205,15 +211,30 @@ class IndexSearch {
     if (needs_scan) declare_unrelated_query(search);
     matcher_.charge_work(0);
     RETURN_IF_ERROR(matcher_.get_status());
-    if (!needs_scan) target_.sufficient_best_score = search.get_sufficient_best_score();
-    return !needs_scan;
+    if (needs_scan) return false;
+    RETURN_IF_ERROR(scan_nearest_cells(search));
+    target_.sufficient_best_score = search.get_sufficient_best_score();
+    return true;
   }
 
-  Status measure_base_distances() {
-    if (!cells_ || !is_primary()) return {};
-    target_.base_distances =
-        cells::measure_base_distances(cells_->get_index(), simd::rotate_vector(query_.vector));
-    matcher_.charge_work(get_ranking_work());
+  // A walk stays in one region, but a query that is unlike every stored photo may have hits in
+  // several. The nearest cells cover those. This also measures the base distances.
+  Status scan_nearest_cells(const GraphSearch& walk) {
+    if (!cells_ || !is_primary() ||
+        graph::convert_to_length(hits_.get_match_score()) <
+            kMaxStoredQueryShare * matcher_.get_distance_bound()) {
+      return {};
+    }
+    const cells::StopRule rule{.last_hit = cells_->calibration.rules.last_hit};
+    CellScorer scorer(matcher_, rule);
+    scorer.skip_visited_nodes(walk.get_walk());
+    const cells::CellQuery query = scorer.make_cell_query();
+    cells::ScanStatistics counts;
+    cells::CellSearch search(cells_->get_index(), query, scorer, counts);
+    target_.base_distances = counts.base_distances;
+    RETURN_IF_ERROR(search.scan_nearest_cells(kNearestCellCount * std::min(query_.effort, 1.0F)));
+    scorer.open_deferred_nodes();
+    statistics_.distance_count += counts.center_count + scorer.get_distance_count();
     return matcher_.get_status();
   }
 

@@ -212,7 +212,7 @@ std::uint64_t compute_hot_capacity_rows(const ClusterView& view, const pb::Manif
   const double capacity_rows =
       total.row_count +
       std::min(count_free_rows(1, compute_row_footprint(Tier::kHot, total).memory_bytes),
-               count_free_rows(0.5, index::kResidentBytesPerRow[Tier::kHot]));
+               count_free_rows(0.5, index::kMaxHotBytesPerRow));
   if (view.has_hot_outage && capacity_rows < manifest.hot_capacity_rows()) {
     return manifest.hot_capacity_rows();
   }
