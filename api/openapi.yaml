@@ -311,7 +311,7 @@ paths:
   /readyz:
     get:
       operationId: get_readiness
-      summary: Check that the gateway can confirm visibility state
+      summary: Check that a load balancer should use the gateway
       security: []
       responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
   /metrics:
@@ -904,5 +904,5 @@ components:
           method_not_allowed, request_timeout, conflict, body_too_large, headers_too_large,
           unsupported_encoding, precondition_failed,
           overloaded, visibility_unconfirmed, position_not_reached, incomplete_coverage,
-          deletion_in_progress, log_unavailable, insufficient_storage]}
+          deletion_in_progress, log_unavailable, draining, insufficient_storage]}
         message: {type: string}

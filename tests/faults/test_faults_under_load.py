@@ -95,7 +95,8 @@ def test_promises_hold_while_a_stalled_build_lets_the_hot_tier_fill(start_cluste
         wait_until(lambda: sum(cluster.gateway.count_images()) > full_count, "accepted uploads")
 
 
-def test_promises_hold_through_a_rolling_restart(cluster):
+def test_promises_hold_through_a_rolling_restart(start_cluster):
+    cluster = start_cluster(SETTINGS | {"gateway.drain_s": 0}, IsolatedCluster)
     with run_checked_peak_load(cluster, Bounds()):
         for name in cluster.nodes:
             cluster.kill_nodes(name, signal_number=signal.SIGTERM)

@@ -120,11 +120,18 @@ def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(
 
 
 def test_replacement_gateway_serves_the_catalog(start_cluster):
-    cluster = start_cluster(cluster_type=ServedCluster)
+    cluster = start_cluster({"gateway.drain_s": 0}, ServedCluster)
     fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
     join_node(cluster, "new-gateway", "gateway", "replace", "gateway-1", "new-gateway")
     removed_gateway = cluster.gateways[1]
-    wait_until(lambda: not removed_gateway.is_ready(), "revocation of the old gateway")
+    wait_until(
+        lambda: (
+            removed_gateway.send_request("POST", "/v1/count", {}).error
+            == (503, "visibility_unconfirmed")
+        ),
+        "revocation of the old gateway",
+    )
+    assert not removed_gateway.is_ready()
     for path, body in (("/v1/images/delete", {"image_ids": [0]}), ("/v1/admin/rebuild", {})):
         assert removed_gateway.send_request("POST", path, body).error == (503, "log_unavailable")
     remove_process(cluster, "gateway-1")
@@ -189,7 +196,8 @@ def test_partitions_of_a_dead_node_are_replicated_again(start_cluster, role):
     assert cluster.gateway.count_images() == (2000, 2000)
 
 
-def test_rolling_restart_loses_no_write_and_gives_no_wrong_answer(cluster):
+def test_rolling_restart_loses_no_write_and_gives_no_wrong_answer(start_cluster):
+    cluster = start_cluster({"gateway.drain_s": 0})
     with (
         assert_promises(cluster, Bounds(partial_fraction=0.001)) as run,
         request_handoffs(cluster.gateways, 1),

@@ -29,7 +29,8 @@ def get_last_descendant(pid):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
-def test_every_role_ends_on_a_signal_as_process_1(cluster, signal_number):
+def test_every_role_ends_on_a_signal_as_process_1(start_cluster, signal_number):
+    cluster = start_cluster({"gateway.drain_s": 0})
     prefix = [*ROOT_PREFIX, "unshare", "--pid", "--kill-child", f"--setuid={os.getuid()}"]
     for name in ("gateway-1", "hot-1", "cold-1", "log-2", "controller-1", "builder-0"):
         cluster.kill_nodes(name)
@@ -39,7 +40,8 @@ def test_every_role_ends_on_a_signal_as_process_1(cluster, signal_number):
                 pid = get_last_descendant(wrapper.pid)
                 assert f"NSpid:\t{pid}\t1\n" in Path(f"/proc/{pid}/status").read_text()
                 os.kill(pid, signal_number)
-                assert wrapper.wait(30) == 128 + signal_number
+                is_drain = (name, signal_number) == ("gateway-1", signal.SIGTERM)
+                assert wrapper.wait(30) == (0 if is_drain else 128 + signal_number)
             finally:
                 if wrapper.poll() is None:
                     run_as_root("kill", "-KILL", get_last_descendant(wrapper.pid))

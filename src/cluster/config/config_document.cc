@@ -99,6 +99,8 @@ Status resolve_settings(const Path& directory, Settings& settings) {
   if (settings.partition_max_rows < 2) return make_field_error("partition.max_rows", "must be > 1");
   if (!(settings.gateway_idle_timeout_s > 0 && settings.gateway_idle_timeout_s <= 1e6))
     return make_field_error("gateway.idle_timeout_s", "must be > 0 and <= 1000000");
+  if (!(settings.gateway_drain_s >= 0 && settings.gateway_drain_s <= 3600))
+    return make_field_error("gateway.drain_s", "must be >= 0 and <= 3600");
   Status status;
   settings.visit_fields([&]<typename T>(std::string_view key, const T& field) {
     if (field == T() && std::ranges::count(kPositiveSettingKeys, key) > 0) {

@@ -18,7 +18,7 @@ struct ClusterContext {
 };
 
 // The argument of each role's `Status run_ROLE(const NodeContext&)`, which returns only on a
-// fatal error. Nodes are crash-only: SIGTERM ends the process without a shutdown sequence.
+// fatal error. Nodes are crash-only: SIGTERM ends the process at once, but a gateway drains first.
 struct NodeContext : ClusterContext {
   NodeConfig node;
   // The node's probe reports it ready until this time, which each heartbeat sets.

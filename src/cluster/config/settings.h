@@ -63,6 +63,7 @@ struct Settings {
   double gateway_id_filter_memory_percent = 40;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
+  double gateway_drain_s = 5;
   double gateway_slow_search_ms = 150;
   std::string gateway_certificate_file;
   std::string gateway_private_key_file;
@@ -112,6 +113,7 @@ struct Settings {
     visit("gateway.id_filter_memory_percent", gateway_id_filter_memory_percent);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);
+    visit("gateway.drain_s", gateway_drain_s);
     visit("gateway.slow_search_ms", gateway_slow_search_ms);
     visit("gateway.certificate_file", gateway_certificate_file);
     visit("gateway.private_key_file", gateway_private_key_file);

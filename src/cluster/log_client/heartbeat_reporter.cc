@@ -90,7 +90,8 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   if (rpc::has_descriptor_shortage())
     status.set_exhausted_descriptor_limit(rpc::get_descriptor_limit());
   // The readiness expires, because this thread can block too.
-  const bool is_ready = status.is_ready() && status.stalled_component().empty();
+  const bool is_ready =
+      status.is_ready() && !status.is_draining() && status.stalled_component().empty();
   *context_.readiness_deadline = is_ready ? Clock::now() + kStallTimeout : Clock::time_point();
   return status;
 }

@@ -93,12 +93,19 @@ Result<pb::CommitConfirmation> LogClient::confirm_commit_with_heartbeat(Deadline
 }
 
 void LogClient::get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done) {
-  replicas_->call_leader(log_methods::kGetStatus, std::make_shared<pb::EmptyMessage>(), deadline,
+  replicas_->call_leader(log_methods::kGetStatus, std::make_shared<pb::StatusRequest>(), deadline,
                          std::move(done));
 }
 
 Result<pb::ClusterStatus> LogClient::get_cluster_status(Deadline deadline) {
   return replicas_->call_leader_and_wait(log_methods::kGetStatus, {}, deadline);
+}
+
+void LogClient::get_role_status(config::Role role, Deadline deadline,
+                                rpc::Callback<pb::ClusterStatus> done) {
+  auto request = std::make_shared<pb::StatusRequest>();
+  request->set_role(std::string(config::get_role_name(role)));
+  replicas_->call_leader(log_methods::kGetStatus, std::move(request), deadline, std::move(done));
 }
 
 void LogClient::send_heartbeat(pb::NodeStatus status, Deadline deadline) {

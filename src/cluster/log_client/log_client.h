@@ -84,6 +84,8 @@ class LogClient {
   // The heartbeat table, leader and members, from a leader confirmed by a quorum.
   void get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done);
   Result<pb::ClusterStatus> get_cluster_status(Deadline deadline);
+  // The same with only leader_age_ms and `nodes`, which may omit the other roles.
+  void get_role_status(config::Role role, Deadline deadline, rpc::Callback<pb::ClusterStatus> done);
   // Does not block or report failure.
   void send_heartbeat(pb::NodeStatus status, Deadline deadline);
 

@@ -15,7 +15,7 @@ inline constexpr Method<pb::EmptyMessage, pb::ManifestResponse> kGetManifest{"lo
 inline constexpr Method<pb::FindPositionRequest, pb::FindPositionResponse> kFindPosition{
     "log.FindPosition"};
 inline constexpr Method<pb::NodeStatus, pb::EmptyMessage> kHeartbeat{"log.Heartbeat"};
-inline constexpr Method<pb::EmptyMessage, pb::ClusterStatus> kGetStatus{"log.GetStatus"};
+inline constexpr Method<pb::StatusRequest, pb::ClusterStatus> kGetStatus{"log.GetStatus"};
 inline constexpr Method<pb::LogMember, pb::EmptyMessage> kAddMember{"log.AddMember"};
 inline constexpr Method<pb::LogMember, pb::EmptyMessage> kRemoveMember{"log.RemoveMember"};
 inline constexpr Method<pb::EmptyMessage, pb::EmptyMessage> kAcceptTime{"log.AcceptTime"};

@@ -1,6 +1,7 @@
 #include "io/http/connection.h"
 
 #include <simdjson.h>
+#include <sys/socket.h>
 
 #include "io/rpc/buffer_pool.h"
 
@@ -238,6 +239,7 @@ void Connection::send_response(const Response& response) {
   release_large_body();
   enter_phase(Phase::kWriting, limits_.body_timeout);
   if (!parser_) return;
+  keeps_alive_ &= shard_.allows_keep_alive;
   response_ = ResponseWriter(response, {.is_head = parser_->is_head(),
                                         .is_version_1_0 = parser_->is_version_1_0(),
                                         .keeps_alive = keeps_alive_,
@@ -312,6 +314,11 @@ void Connection::close() {
   InputBuffers::release_storage(input_);
   shard_.connections.remove_connection(*this);
   --shard_.connection_count;
+}
+
+void Connection::close_if_idle() {
+  char byte = 0;
+  if (phase_ == Phase::kIdle && ::recv(stream_->get_descriptor(), &byte, 1, MSG_PEEK) <= 0) close();
 }
 
 void Connection::enter_phase(Phase phase, Clock::duration timeout) {

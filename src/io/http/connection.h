@@ -16,7 +16,7 @@
 
 namespace kestrel::http {
 
-// The state of one loop. Used only on its thread, except for connection_count.
+// The state of one loop. Used only on its thread, except for the atomic fields.
 struct Shard : LoopHandler {
   Shard(const LoopHandler& handler, const Limits& limits, MemoryBudget& memory)
       : LoopHandler(handler),
@@ -28,6 +28,7 @@ struct Shard : LoopHandler {
   const Limits& limits;
   MemoryBudget& memory;
   std::atomic<std::size_t> connection_count = 0;  // Includes those on their way to the loop.
+  std::atomic<bool> allows_keep_alive = true;
   ConnectionTable connections;
   const std::shared_ptr<AdmissionQueue> admission;
   const std::shared_ptr<TransferQueue> transfers;
@@ -55,6 +56,8 @@ class Connection final : public rpc::Stream::Listener,
   // Also drops a read whose client has disconnected.
   void check_timeout(Clock::time_point now);
   void close();
+  // Closes the connection unless a request has begun to arrive.
+  void close_if_idle();
 
   // Whether a complete request awaits start_handler() or shed_request().
   bool is_waiting() const { return phase_ == Phase::kWaiting && !is_closed_; }

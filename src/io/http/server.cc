@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <deque>
+#include <thread>
 
 #include "io/http/connection.h"
 #include "io/http/connection_capacity.h"
@@ -21,6 +22,9 @@ constexpr auto kAcceptPauseDuration = 1ms;
 // A sweep has several cache misses for each connection.
 constexpr auto kSweepInterval = 500ms;
 constexpr auto kCertificateCheckInterval = 1s;
+// For the first request of a connection that was accepted just before the listening sockets closed.
+constexpr auto kFirstRequestTimeout = 200ms;
+constexpr auto kFinishPollInterval = 20ms;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;
 // The kernel would otherwise buffer megabytes for each client that does not read.
@@ -52,6 +56,28 @@ class Server::State : public std::enable_shared_from_this<State> {
       self->acceptor_.start_accepting(std::bind_front(&State::handle_socket, self.get()));
     });
     return {};
+  }
+
+  void set_keep_alive(bool is_enabled) {
+    for (Shard& shard : shards_) shard.allows_keep_alive = is_enabled;
+  }
+
+  bool finish_requests(Deadline deadline) {
+    set_keep_alive(false);
+    accept_loop_.run_and_wait([this] { acceptor_.close(); });
+    for (std::this_thread::sleep_for(kFirstRequestTimeout); Clock::now() < deadline;
+         std::this_thread::sleep_for(kFinishPollInterval)) {
+      std::size_t connection_count = 0;
+      for (Shard& shard : shards_) {
+        shard.loop->run_and_wait([&shard] {
+          for (const auto& connection : shard.connections.list_connections())
+            connection->close_if_idle();
+        });
+        connection_count += shard.connection_count;
+      }
+      if (connection_count == 0) return true;
+    }
+    return false;
   }
 
   void close() {
@@ -172,6 +198,10 @@ Result<std::unique_ptr<Server>> Server::start(const ServerOptions& options,
 }
 
 Server::~Server() { state_->close(); }
+
+void Server::set_keep_alive(bool is_enabled) { state_->set_keep_alive(is_enabled); }
+
+bool Server::finish_requests(Deadline deadline) { return state_->finish_requests(deadline); }
 
 std::uint16_t Server::get_port() const { return state_->endpoint.port(); }
 

@@ -59,6 +59,12 @@ class Server {
   // Closes every connection. No handler is called after this returns.
   ~Server();
 
+  // While disabled, each response has "Connection: close". Thread-safe.
+  void set_keep_alive(bool is_enabled);
+  // Stops listening, closes the idle connections, and blocks until the others have received their
+  // responses. Returns false at `deadline`. Must not run on a loop's thread.
+  bool finish_requests(Deadline deadline);
+
   std::uint16_t get_port() const;
   bool uses_tls() const;
 

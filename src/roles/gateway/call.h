@@ -10,6 +10,7 @@
 #include "roles/gateway/admin_queue.h"
 #include "roles/gateway/attribute_json.h"
 #include "roles/gateway/log_monitor.h"
+#include "roles/gateway/reach_monitor.h"
 #include "roles/gateway/read_driver.h"
 #include "roles/gateway/recall/recent_queries.h"
 #include "roles/gateway/request_metrics.h"
@@ -30,6 +31,7 @@ struct Services {
   recall::RecentQueries& recent_queries;
   std::counting_semaphore<>& parse_permits;  // For large bodies.
   SlowSearchLog& slow_searches;
+  const ReachMonitor& reach_monitor;
 };
 
 struct Reports {

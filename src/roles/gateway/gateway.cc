@@ -12,6 +12,7 @@
 #include "cluster/record/decoding.h"
 #include "io/http/server.h"
 #include "roles/gateway/api_handler.h"
+#include "roles/gateway/drain.h"
 #include "roles/gateway/endpoints.h"
 #include "roles/gateway/id_fetcher.h"
 #include "roles/gateway/recall_monitor.h"
@@ -61,9 +62,10 @@ void confirm_commit_position(log_client::LogClient& log, ClusterState& cluster) 
   std::this_thread::sleep_until(asked_at.steady + kConfirmationInterval);
 }
 
-[[noreturn]] void confirm_commit_positions(log_client::LogClient& log, ClusterState& cluster) {
+void confirm_commit_positions(const std::stop_token& stop_token, log_client::LogClient& log,
+                              ClusterState& cluster) {
   bool was_ready = false;
-  while (true) {
+  while (!stop_token.stop_requested()) {
     confirm_commit_position(log, cluster);
     if (const bool is_ready = cluster.is_ready(); is_ready != std::exchange(was_ready, is_ready)) {
       spdlog::log(is_ready ? spdlog::level::info : spdlog::level::warn,
@@ -87,13 +89,14 @@ Status run_gateway(const config::NodeContext& context) {
       config::choose_gateway_loop_count(context.cluster, context.node));
   std::deque<RequestMetrics> loop_metrics;
   const LogMonitor log_monitor(log, context.cluster, cluster);
+  const ReachMonitor reach_monitor(context, log, cluster);
   recall::RecentQueries recent_queries;
   std::counting_semaphore<> parse_permits(
       std::max<std::ptrdiff_t>(1, context.node.settings.node_memory_mb / kMemoryMbPerLargeParse));
   SlowSearchLog slow_searches(context.node.settings.gateway_slow_search_ms);
-  const Services services{context,        log,           cluster,
-                          admin_queue,    loop_metrics,  log_monitor,
-                          recent_queries, parse_permits, slow_searches};
+  const Services services{context,       log,          cluster,        admin_queue,
+                          loop_metrics,  log_monitor,  recent_queries, parse_permits,
+                          slow_searches, reach_monitor};
   Reports reports{{services, render_status, std::chrono::seconds(3)},
                   {services, render_metrics, std::chrono::seconds(1)},
                   {services, render_keys, std::chrono::seconds(5)}};
@@ -126,6 +129,7 @@ Status run_gateway(const config::NodeContext& context) {
       confirm_commit_position(log, cluster);
     }
   }
+  install_termination_handler();
   ASSIGN_OR_RETURN(const auto server, http::Server::start(options, loop_handlers));
   spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
                options.address, loops.size());
@@ -133,14 +137,16 @@ Status run_gateway(const config::NodeContext& context) {
   const IdFetcher id_fetcher(context, fetch_loop, cluster.id_directory);
   const RecallMonitor recall_monitor(context, log, cluster, recent_queries);
   const log_client::HeartbeatReporter reporter(log, context, [&](pb::NodeStatus& status) {
-    status.set_is_ready(cluster.is_ready());
+    reach_monitor.fill_status(status);
+    status.set_is_ready(cluster.is_ready() && !status.is_isolated() && !is_terminating());
+    status.set_is_draining(is_draining(cluster.get_topology().get(), context.node.name));
     status.set_applied_position(cluster.get_applied_position());
     *status.mutable_recall() = recall_monitor.make_report();
-    for (const std::string& name : cluster.reachability->list_unreachable_nodes(Clock::now())) {
-      status.add_unreachable_nodes(name);
-    }
   });
-  confirm_commit_positions(log, cluster);
+  const std::jthread confirmer(confirm_commit_positions, std::ref(log), std::ref(cluster));
+  serve_until_drained(*server, cluster, context.node);
+  // Nothing needs saving, and the destructors would wait for calls to other nodes.
+  std::_Exit(EXIT_SUCCESS);
 }
 
 }  // namespace kestrel::gateway

@@ -7,6 +7,7 @@
 #include "cluster/summary/health.h"
 #include "cluster/summary/recall_summary.h"
 #include "roles/gateway/api_values.h"
+#include "roles/gateway/drain.h"
 #include "roles/gateway/endpoints.h"
 
 namespace kestrel::gateway {
@@ -155,6 +156,12 @@ void handle_get_liveness(const Call& call) { call.send_response({.body = R"({"li
 
 void handle_get_readiness(const Call& call) {
   const query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
+  const Services& services = call.worker->services;
+  if (is_draining(coordinator.get_topology(), services.context.node.name))
+    return call.send_error(503, "draining", "the gateway is draining");
+  if (services.reach_monitor.is_isolated())
+    return call.send_error(503, "incomplete_coverage",
+                           "another gateway reaches more partitions in time");
   if (coordinator.is_connecting(Clock::now())) {
     return call.send_error(503, "incomplete_coverage", "the gateway is connecting to search nodes");
   }

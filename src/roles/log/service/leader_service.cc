@@ -146,13 +146,16 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
           return response;
         });
       });
-  add_confirmed_handler(
-      server, log_methods::kGetStatus,
-      [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
-        pb::ClusterStatus response = collect_cluster_status(state);
-        response.set_log_time_ms(confirmation.time_ms);
-        respond(std::move(response));
-      });
+  add_confirmed_handler(server, log_methods::kGetStatus,
+                        [this](auto& request, const ReadConfirmation& confirmation,
+                               const LogState& state, auto& respond) {
+                          if (!request.role().empty())
+                            return respond(nodes_.get_role_status(replica_.get_status().term,
+                                                                  request.role(), Clock::now()));
+                          pb::ClusterStatus response = collect_cluster_status(state);
+                          response.set_log_time_ms(confirmation.time_ms);
+                          respond(std::move(response));
+                        });
   add_confirmed_handler(
       server, log_methods::kFindPosition,
       [this](auto& request, const ReadConfirmation&, const LogState& state, auto& respond) {

@@ -78,15 +78,32 @@ void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::Clust
   for (const auto& [name, heartbeat] : heartbeats_) {
     pb::NodeStatus& node =
         heartbeat.status.is_refused() ? *status.add_refused_nodes() : *status.add_nodes();
-    node = heartbeat.status;
-    node.set_age_ms(get_age_ms(heartbeat.received_at, now));
-    node.set_is_disconnected(heartbeat.connection.expired());
-    // Early in a term, a stalled node's age_ms is still low.
-    if (node.is_disconnected() || node.is_refused() || !node.stalled_component().empty()) {
-      node.set_is_ready(false);
-    }
+    node = heartbeat.make_status(now);
   }
   mark_unreachable_nodes(status);
+}
+
+pb::ClusterStatus NodeTable::get_role_status(std::uint64_t term, const std::string& role,
+                                             Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  enter_term(term, now);
+  pb::ClusterStatus status;
+  status.set_leader_age_ms(get_age_ms(term_started_at_, now));
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    if (heartbeat.status.role() == role) *status.add_nodes() = heartbeat.make_status(now);
+  }
+  return status;
+}
+
+pb::NodeStatus NodeTable::Heartbeat::make_status(Clock::time_point now) const {
+  pb::NodeStatus node = status;
+  node.set_age_ms(get_age_ms(received_at, now));
+  node.set_is_disconnected(connection.expired());
+  // Early in a term, a stalled node's age_ms is still low.
+  if (node.is_disconnected() || node.is_refused() || !node.stalled_component().empty()) {
+    node.set_is_ready(false);
+  }
+  return node;
 }
 
 }  // namespace kestrel::log

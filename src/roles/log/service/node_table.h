@@ -22,6 +22,9 @@ class NodeTable {
                         Clock::time_point now);
   // Sets status.nodes, status.refused_nodes and status.leader_age_ms.
   void fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status);
+  // Sets only leader_age_ms, and the `nodes` of `role`.
+  pb::ClusterStatus get_role_status(std::uint64_t term, const std::string& role,
+                                    Clock::time_point now);
   // Returns the time of the first call of any method with `term`.
   Clock::time_point get_term_start(std::uint64_t term, Clock::time_point now);
 
@@ -30,6 +33,8 @@ class NodeTable {
     pb::NodeStatus status;
     rpc::ConnectionHandle connection;
     Clock::time_point received_at;
+
+    pb::NodeStatus make_status(Clock::time_point now) const;
   };
 
   void enter_term(std::uint64_t term, Clock::time_point now);

@@ -1,0 +1,108 @@
+#include "roles/gateway/isolation_detector.h"
+
+#include "cluster/summary/cluster_summary.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using std::chrono::milliseconds;
+
+// With the peer's heartbeat interval and one tick, isolation takes at most 1.9 s.
+constexpr milliseconds kMissedSilence{1200};
+// A longer silence, or a stall of this process, makes a node unsteady for kUnsteadyDuration.
+constexpr milliseconds kMaxSteadySilence{700};
+constexpr milliseconds kUnsteadyDuration{3000};
+// To become isolated, and to remain so.
+constexpr milliseconds kMaxPeerHeartbeatAge{800};
+constexpr milliseconds kMaxPeerHeartbeatAgeWhileIsolated{2000};
+
+}  // namespace
+
+void IsolationDetector::record_tick(std::shared_ptr<const query::Topology> topology,
+                                    Clock::time_point now) {
+  stalls_.record_tick(now);
+  if (topology == topology_) return;
+  topology_ = std::move(topology);
+  auto previous_contacts = std::exchange(contacts_, {});
+  for (const query::Topology::Node& node : topology_->nodes)
+    contacts_[node.name] = previous_contacts.try_emplace(node.name, Contact{now}).first->second;
+}
+
+void IsolationDetector::record_response(const std::string& node_name, Clock::time_point now) {
+  const auto entry = contacts_.find(node_name);
+  if (entry == contacts_.end()) return;
+  Contact& contact = entry->second;
+  if (now - contact.silent_since > kMaxSteadySilence) contact.last_gap_end = now;
+  contact.silent_since = now;
+}
+
+template <typename Predicate>
+std::uint32_t IsolationDetector::count_unreached_partitions(Predicate is_reached) const {
+  std::vector<bool> is_node_reached;
+  is_node_reached.reserve(topology_->nodes.size());
+  for (const query::Topology::Node& node : topology_->nodes)
+    is_node_reached.push_back(is_reached(contacts_.at(node.name)));
+  std::uint32_t partition_count = 0;
+  for (const query::Topology::Layout& layout : topology_->layouts) {
+    for (const auto& [partition_id, partition] : layout.partitions) {
+      partition_count +=
+          !partition.node_indexes.empty() &&
+          std::ranges::none_of(partition.node_indexes,
+                               [&](std::size_t index) -> bool { return is_node_reached[index]; });
+    }
+  }
+  return partition_count;
+}
+
+pb::GatewayReach IsolationDetector::measure_reach(Clock::time_point now) const {
+  const Clock::time_point last_stall_end = stalls_.get_last_stall_end(now);
+  pb::GatewayReach reach;
+  reach.set_manifest_version(topology_->manifest.version());
+  reach.set_unsteady_partition_count(count_unreached_partitions([&](const Contact& contact) {
+    return now - contact.silent_since <= kMaxSteadySilence &&
+           std::max(contact.last_gap_end, last_stall_end) <= now - kUnsteadyDuration;
+  }));
+  return reach;
+}
+
+std::uint32_t IsolationDetector::count_missed_partitions(Clock::time_point time,
+                                                         Clock::time_point now) const {
+  // A response may have arrived during a stall, and still be unread.
+  const Clock::time_point last_stall_end = stalls_.get_last_stall_end(now);
+  return count_unreached_partitions([&](const Contact& contact) {
+    return !stalls_.is_stalling(now) &&
+           time - std::max(contact.silent_since, last_stall_end) < kMissedSilence;
+  });
+}
+
+bool IsolationDetector::needs_peer_statuses(Clock::time_point now) const {
+  return is_isolated_ || count_missed_partitions(now, now) > 0;
+}
+
+void IsolationDetector::compare_with_peers(const Result<pb::ClusterStatus>& status,
+                                           Clock::time_point requested_at, Clock::time_point now) {
+  // A new leader lacks some heartbeats.
+  if (status.ok() && is_isolated_ &&
+      milliseconds(status->leader_age_ms()) < kMaxPeerHeartbeatAgeWhileIsolated)
+    return;
+  const pb::GatewayReach reach = measure_reach(now);
+  is_isolated_ =
+      status.ok() && std::ranges::any_of(status->nodes(), [&](const pb::NodeStatus& peer) {
+        if (peer.name() == gateway_name_ || !peer.has_reach() || !summary::is_node_ready(peer) ||
+            peer.is_draining()) {
+          return false;
+        }
+        const milliseconds age(peer.age_ms());
+        const std::uint32_t peer_count = peer.reach().unsteady_partition_count();
+        if (is_isolated_) {
+          return age <= kMaxPeerHeartbeatAgeWhileIsolated &&
+                 peer_count < reach.unsteady_partition_count();
+        }
+        // A later manifest may have replaced the replicas that neither gateway reaches.
+        return age <= kMaxPeerHeartbeatAge &&
+               peer.reach().manifest_version() <= reach.manifest_version() &&
+               peer_count < count_missed_partitions(requested_at - age, now);
+      });
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,172 @@
+#include "roles/gateway/isolation_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "support/fake_search_cluster.h"
+
+namespace kestrel::gateway {
+namespace {
+
+// Two gateways in steps of 10 ms, with the probes and heartbeats of real ones.
+class IsolationDetectorTest : public testing::Test {
+ protected:
+  struct SimulatedGateway {
+    explicit SimulatedGateway(const std::string& name) : detector(name) {}
+
+    IsolationDetector detector;
+    std::function<bool(int time_ms)> is_running = [](int) { return true; };
+    // When a probe that is sent at `time_ms` is answered. It times out after 5 s.
+    std::function<int(const std::string& node, int time_ms)> get_response_time_ms =
+        [](const std::string&, int time_ms) { return time_ms; };
+    std::map<std::string, std::pair<int, int>> probes;  // The times of sending and response.
+    int tick_time_ms = 0;
+    int heartbeat_time_ms = -1000;
+    pb::NodeStatus heartbeat;
+    bool was_isolated = false;
+  };
+
+  static int drop_probe(const std::string& /*node*/, int /*time_ms*/) { return INT_MAX; }
+  static bool runs_briefly(int time_ms) { return time_ms % 500 < 20; }
+
+  void run_for_ms(int duration_ms) {
+    for (const int end_ms = time_ms + duration_ms; time_ms < end_ms; time_ms += 10) {
+      for (int index : {0, 1}) {
+        if (gateways[index].is_running(time_ms)) run_step(gateways[index], gateways[1 - index]);
+      }
+      ASSERT_FALSE(is_isolated(0) && is_isolated(1)) << time_ms;
+    }
+  }
+
+  // The tick comes first, as if the responses were still unread after a stall.
+  void run_step(SimulatedGateway& gateway, const SimulatedGateway& peer) {
+    const Clock::time_point now{std::chrono::milliseconds(time_ms)};
+    if (time_ms >= gateway.tick_time_ms) {
+      gateway.tick_time_ms = time_ms + StallHistory::kTickInterval.count();
+      gateway.detector.record_tick(topology, now);
+      for (const auto& node : topology->nodes)
+        gateway.probes.try_emplace(node.name, time_ms,
+                                   gateway.get_response_time_ms(node.name, time_ms));
+      pb::ClusterStatus status;
+      status.set_leader_age_ms(time_ms);
+      *status.add_nodes() = peer.heartbeat;
+      status.mutable_nodes(0)->set_age_ms(time_ms - peer.heartbeat_time_ms);
+      if (gateway.detector.needs_peer_statuses(now))
+        gateway.detector.compare_with_peers(status, now, now);
+      gateway.was_isolated |= gateway.detector.is_isolated();
+    }
+    std::erase_if(gateway.probes, [&](const auto& probe) {
+      const auto [sent_ms, response_ms] = probe.second;
+      if (response_ms <= time_ms) gateway.detector.record_response(probe.first, now);
+      return response_ms <= time_ms || time_ms - sent_ms > 5000;
+    });
+    if (time_ms - gateway.heartbeat_time_ms >= 500) {
+      gateway.heartbeat_time_ms = time_ms;
+      gateway.heartbeat.set_is_ready(!gateway.detector.is_isolated());
+      *gateway.heartbeat.mutable_reach() = gateway.detector.measure_reach(now);
+    }
+  }
+
+  bool is_isolated(int index) const { return gateways[index].detector.is_isolated(); }
+  bool was_any_isolated() const { return gateways[0].was_isolated || gateways[1].was_isolated; }
+  void SetUp() override { run_for_ms(5000); }
+
+  const std::shared_ptr<const query::Topology> topology =
+      query::Topology::create(std::make_shared<pb::Manifest>(query::make_fake_manifest(4))).value();
+  SimulatedGateway gateways[2] = {SimulatedGateway("a"), SimulatedGateway("b")};
+  int time_ms = 0;
+};
+
+TEST_F(IsolationDetectorTest, CutOffGatewayIsIsolatedWithin2SecondsUntilItIsSteadyAgain) {
+  for (int offset_ms = 0; offset_ms < 500; offset_ms += 70) {
+    run_for_ms(offset_ms);
+    const auto answer_probe = std::exchange(gateways[0].get_response_time_ms, drop_probe);
+    for (const int duration_ms : {2000, 10'000}) {
+      run_for_ms(duration_ms);
+      ASSERT_TRUE(is_isolated(0));
+    }
+    gateways[0].get_response_time_ms = answer_probe;
+    run_for_ms(2500);
+    ASSERT_TRUE(is_isolated(0));
+    run_for_ms(7000);
+    ASSERT_FALSE(is_isolated(0));
+  }
+  EXPECT_FALSE(gateways[1].was_isolated);
+}
+
+TEST_F(IsolationDetectorTest, OneReachableReplicaSuffices) {
+  gateways[0].get_response_time_ms = [&](const std::string& node, int time_ms) {
+    return node == topology->nodes[0].name ? INT_MAX : time_ms;
+  };
+  run_for_ms(20'000);
+  EXPECT_FALSE(was_any_isolated());
+}
+
+TEST_F(IsolationDetectorTest, LastGatewayIsNotIsolated) {
+  gateways[0].get_response_time_ms = drop_probe;
+  for (const std::string_view fault : {"drain", "pause", "partition"}) {
+    run_for_ms(5000);
+    ASSERT_TRUE(is_isolated(0)) << fault;
+    gateways[1].heartbeat.set_is_draining(fault == "drain");
+    gateways[1].is_running = [=](int) { return fault != "pause"; };
+    if (fault == "partition") gateways[1].get_response_time_ms = drop_probe;
+    run_for_ms(2300);
+    EXPECT_FALSE(is_isolated(0)) << fault;
+    gateways[1].heartbeat.set_is_draining(false);
+    gateways[1].is_running = [](int) { return true; };
+  }
+  run_for_ms(20'000);
+  EXPECT_FALSE(is_isolated(0) || gateways[1].was_isolated);
+}
+
+TEST_F(IsolationDetectorTest, PauseOfAllSearchNodesIsolatesNoGateway) {
+  for (int pause_ms = 500; pause_ms < 8000; pause_ms += 370) {
+    for (int index : {0, 1}) {
+      gateways[index].get_response_time_ms = [end_ms = time_ms + pause_ms + 400 * index](
+                                                 const std::string&, int time_ms) {
+        return std::max(time_ms, end_ms);
+      };
+    }
+    run_for_ms(pause_ms + 10'000);
+  }
+  EXPECT_FALSE(was_any_isolated());
+}
+
+TEST_F(IsolationDetectorTest, OverloadedSearchNodesIsolateNoGateway) {
+  std::mt19937 random(1);
+  for (const int max_latency_ms : {400, 800, 1600, 3200}) {
+    for (SimulatedGateway& gateway : gateways) {
+      gateway.get_response_time_ms = [&](const std::string&, int time_ms) {
+        return time_ms + static_cast<int>(random() % max_latency_ms);
+      };
+    }
+    run_for_ms(120'000);
+  }
+  EXPECT_FALSE(was_any_isolated());
+}
+
+TEST_F(IsolationDetectorTest, OnePauseOfGatewayDoesNotIsolateIt) {
+  gateways[0].get_response_time_ms = [](const std::string&, int time_ms) { return time_ms + 50; };
+  gateways[0].is_running = [](int time_ms) { return time_ms < 5020 || time_ms > 9000; };
+  run_for_ms(20'000);
+  EXPECT_FALSE(was_any_isolated());
+}
+
+TEST_F(IsolationDetectorTest, RepeatedStallsIsolateGateway) {
+  gateways[0].is_running = runs_briefly;
+  for (const int duration_ms : {2100, 10'000}) {
+    run_for_ms(duration_ms);
+    EXPECT_TRUE(is_isolated(0));
+  }
+}
+
+TEST_F(IsolationDetectorTest, StallsOfAllGatewaysIsolateNone) {
+  gateways[0].is_running = runs_briefly;
+  gateways[1].is_running = [](int time_ms) { return runs_briefly(time_ms + 130); };
+  run_for_ms(20'000);
+  EXPECT_FALSE(was_any_isolated());
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
