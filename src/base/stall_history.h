@@ -1,6 +1,8 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
+#include <deque>
+#include <optional>
 
 #include "base/types.h"
 
@@ -11,32 +13,55 @@ namespace kestrel {
 // alone is no stall. Not thread-safe.
 class StallHistory {
  public:
-  static constexpr std::chrono::milliseconds kTickInterval{200};
+  static constexpr std::chrono::milliseconds kTickInterval{50};
 
   // Call it kTickInterval after the previous call.
   void record_tick(Clock::time_point now) {
-    if (is_tick_late(now)) stall_ends_ = {now, stall_ends_[0], stall_ends_[1]};
+    if (const Clock::duration duration = get_current_stall(now); duration > Clock::duration()) {
+      stalls_.push_back({now, duration});
+      last_stall_end_ = now;
+    }
     last_tick_at_ = now;
+    while (!stalls_.empty() && now - stalls_.front().end > kWindow) stalls_.pop_front();
   }
-  // Since when the process has run without a stall.
   Clock::time_point get_last_stall_end(Clock::time_point now) const {
-    return is_tick_late(now) ? now : stall_ends_.front();
+    return get_current_stall(now) > Clock::duration() ? now : last_stall_end_;
+  }
+  // The thresholds of these two are far apart, so that of two processes that are slow alike, the
+  // one never stalls repeatedly while the other runs steadily.
+  bool is_running_steadily(Clock::time_point now) const {
+    return sum_stalls(now) < kMaxCountedStall / 2;
   }
   // One stall does not count, however long: it is over before the process can react.
-  bool is_stalling(Clock::time_point now) const {
-    return stall_ends_.back() > now - kRepetitionWindow;
+  bool is_stalling_repeatedly(Clock::time_point now) const {
+    return sum_stalls(now) >= kWindow / 2;
   }
 
  private:
-  static constexpr std::chrono::milliseconds kRepetitionWindow{2500};
+  // Longer than a cgroup's CPU quota throttles a busy process.
+  static constexpr std::chrono::milliseconds kMinStall{110};
+  static constexpr std::chrono::milliseconds kMaxCountedStall{500};
+  static constexpr std::chrono::milliseconds kWindow{2500};
 
-  bool is_tick_late(Clock::time_point now) const {
-    return last_tick_at_ != Clock::time_point::min() && now - last_tick_at_ >= 2 * kTickInterval;
+  struct Stall {
+    Clock::time_point end;
+    Clock::duration duration;
+  };
+
+  Clock::duration get_current_stall(Clock::time_point now) const {
+    const Clock::duration delay = now - last_tick_at_.value_or(now) - kTickInterval;
+    return delay < kMinStall ? Clock::duration()
+                             : std::min<Clock::duration>(delay, kMaxCountedStall);
+  }
+  Clock::duration sum_stalls(Clock::time_point now) const {
+    Clock::duration total = get_current_stall(now);
+    for (const Stall& stall : stalls_) total += stall.duration;
+    return total;
   }
 
-  Clock::time_point last_tick_at_ = Clock::time_point::min();
-  // Newest first.
-  std::array<Clock::time_point, 3> stall_ends_ = {last_tick_at_, last_tick_at_, last_tick_at_};
+  std::optional<Clock::time_point> last_tick_at_;
+  Clock::time_point last_stall_end_ = Clock::time_point::min();
+  std::deque<Stall> stalls_;  // Those that ended within kWindow of the last tick.
 };
 
 }  // namespace kestrel

@@ -5,7 +5,7 @@ import json
 import random
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
@@ -13,23 +13,40 @@ from typing import NamedTuple
 from tests.checker.assertions import DEFAULT_BOUNDS, assert_promises
 from tests.checker.handoffs import request_handoffs
 from tests.checker.report import Bounds, Report
-from tests.faults.injectors import FAULTS, MINORITY_ONLY_FAULTS
+from tests.faults.injectors import ALL_FAULTS, FAULTS, MINORITY_ONLY_FAULTS
 from tests.faults.peak_load import import_images, run_peak_load
 from tests.harness.isolated_cluster import IsolatedCluster
+from tests.harness.served_cluster import DEFAULT_NODE_COUNTS
 
 SETTINGS = {"partition.max_rows": 50_000, "controller.gc_delay_s": 10, "hot.delta_positions": 2000}
 # A node may exit on a write error or on corruption. Its supervisor then restarts it.
 FATAL_FAULTS = frozenset({"full_disk", "corrupt_disk"})
+ZONES = ("zone-a", "zone-b", "zone-c")
+ZONE_FAULTS = ("kill", "pause", "partition", "power_loss")
 
 
 class Round(NamedTuple):
-    """Faults that overlap for `duration_s`. A target is a node, a role, "leader" or "all"."""
+    """Faults that overlap for `duration_s`. A target is a node, role, zone, "leader" or "all"."""
 
-    faults: Sequence[tuple[str, str]]  # (key of FAULTS, target)
+    faults: Sequence[tuple[str, str]]  # (key of ALL_FAULTS, target)
     duration_s: float
 
 
-def draw_rounds(node_names: Sequence[str], seed: int, fault_count: int) -> Iterator[Round]:
+def make_zone_settings(node_counts: Mapping[str, int]) -> dict[str, str]:
+    return {
+        f"{role}-{index}:node.zone": ZONES[index % len(ZONES)]
+        for role, count in (DEFAULT_NODE_COUNTS | dict(node_counts)).items()
+        for index in range(count)
+    }
+
+
+def draw_rounds(
+    node_names: Sequence[str],
+    seed: int,
+    fault_count: int,
+    kinds: Collection[str] = FAULTS,
+    zones: Sequence[str] = (),
+) -> Iterator[Round]:
     """Each fault of a round hits another role, so that no node has two faults at once."""
     generator = random.Random(seed)
     role_weights = {"log": 4, "hot": 3, "cold": 3, "gateway": 2, "controller": 2, "builder": 1}
@@ -37,13 +54,15 @@ def draw_rounds(node_names: Sequence[str], seed: int, fault_count: int) -> Itera
         faults = []
         roles = generator.choices(list(role_weights), list(role_weights.values()), k=3)
         for role in dict.fromkeys(roles[: generator.randint(1, 3)]):
-            kind = generator.choice(list(FAULTS))
+            kind = generator.choice(list(kinds))
             targets = [name for name in node_names if name.startswith(role)] * 3
             targets += ["leader"] * 6 if role == "log" else []
             targets += [] if kind in MINORITY_ONLY_FAULTS and role == "log" else [role]
             faults.append((kind, generator.choice(targets)))
         if generator.random() < 0.04:
             faults = [(generator.choice(("kill", "power_loss")), "all")]
+        if zones and generator.random() < 0.1:
+            faults = [(generator.choice(ZONE_FAULTS), generator.choice(zones))]
         # A clock step begins with a restart, which needs the other nodes to be healthy.
         faults = faults[:1] + [fault for fault in faults[1:] if fault[0] != "clock_step"]
         fault_count -= len(faults)
@@ -53,7 +72,11 @@ def draw_rounds(node_names: Sequence[str], seed: int, fault_count: int) -> Itera
 def resolve_target(cluster: IsolatedCluster, target: str) -> list[str]:
     if target == "leader":
         return [cluster.gateway.get_log_leader()]
-    return [node.name for node in cluster.nodes.values() if target in (node.name, node.role, "all")]
+    return [
+        name
+        for name, node in cluster.nodes.items()
+        if target in (name, node.role, cluster.settings.get(f"{name}:node.zone"), "all")
+    ]
 
 
 def run_round(cluster: IsolatedCluster, fault_round: Round, generator: random.Random) -> None:
@@ -61,7 +84,7 @@ def run_round(cluster: IsolatedCluster, fault_round: Round, generator: random.Ra
     print(f"{time.strftime('%T')} {fault_round.duration_s} s {faults}", flush=True)
     with ExitStack() as stack:
         for kind, names in faults:
-            stack.enter_context(FAULTS[kind](cluster, names, generator))
+            stack.enter_context(ALL_FAULTS[kind](cluster, names, generator))
         time.sleep(fault_round.duration_s)
     may_exit = {name for kind, names in faults if kind in FATAL_FAULTS for name in names}
     cluster.wait_until_ready(restartable_nodes=may_exit)
@@ -99,12 +122,20 @@ def main() -> None:
     parser.add_argument("--log-replicas", type=int, default=3, choices=(3, 5))
     parser.add_argument("--handoff-interval", type=float, default=5, help="seconds")
     arguments = parser.parse_args()
-    settings = SETTINGS | {"partition.max_rows": 200_000, "controller.node_timeout_s": 5}
     node_counts = {"log": arguments.log_replicas, "hot": 3, "cold": 3, "builder": 2}
+    settings = {
+        **SETTINGS,
+        **make_zone_settings(node_counts),
+        "partition.max_rows": 200_000,
+        "controller.node_timeout_s": 5,
+        "gateway.drain_s": 2,
+    }
     with IsolatedCluster(
         arguments.directory.resolve() / "cluster", settings, node_counts
     ) as cluster:
-        rounds = list(draw_rounds(list(cluster.nodes), arguments.seed, arguments.faults))
+        rounds = list(
+            draw_rounds(list(cluster.nodes), arguments.seed, arguments.faults, ALL_FAULTS, ZONES)
+        )
         run_campaign(
             cluster,
             rounds,

@@ -2,10 +2,14 @@
 
 import random
 import shutil
+import signal
 import subprocess
+import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 
+from tests.harness.cluster import Cluster
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.processes import ROOT_PREFIX, list_file_sizes
 
@@ -142,6 +146,58 @@ def step_clock(
     cluster.restart_nodes(*names)
 
 
+@contextmanager
+def stall_process(cluster: Cluster, names: list[str], _: random.Random) -> Iterator[None]:
+    """Let the nodes run for 20 ms of every 400, which is too short a pause for an election."""
+    is_finished = threading.Event()
+
+    def alternate_signals() -> None:
+        while not is_finished.wait(0.02):
+            cluster.signal_nodes(signal.SIGSTOP, *names)
+            time.sleep(0.38)
+            cluster.resume_nodes(*names)
+
+    thread = threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+@contextmanager
+def limit_link(cluster: IsolatedCluster, names: list[str], _: random.Random) -> Iterator[None]:
+    for name in names:
+        cluster.network.limit_sending_rate(name, "2mbit")
+    yield
+    for name in names:
+        cluster.network.limit_sending_rate(name, None)
+
+
+@contextmanager
+def cut_search_path(cluster: IsolatedCluster, names: list[str], _: random.Random) -> Iterator[None]:
+    """Drop what gateways send to search nodes, and what other nodes send to gateways."""
+    is_gateway = cluster.nodes[names[0]].role == "gateway"
+    roles = ("hot", "cold") if is_gateway else ("gateway",)
+    peers = [name for role in roles for name in cluster.get_node_names(role)]
+    table = f"search_path_{names[0].replace('-', '_')}"
+    cluster.network.drop_packets(table, names, peers)
+    yield
+    cluster.network.accept_packets(table, peers)
+
+
+@contextmanager
+def terminate_process(
+    cluster: IsolatedCluster, names: list[str], _: random.Random
+) -> Iterator[None]:
+    """A gateway drains during the fault."""
+    cluster.signal_nodes(signal.SIGTERM, *names)
+    yield
+    cluster.kill_nodes(*names, signal_number=signal.SIGTERM)
+    cluster.start_nodes(*names)
+
+
 FAULTS: dict[str, Fault] = {
     "kill": kill_process,
     "pause": pause_process,
@@ -157,5 +213,13 @@ FAULTS: dict[str, Fault] = {
     "corrupt_disk": corrupt_disk,
     "clock_step": step_clock,
 }
+# Apart from FAULTS, whose order determines the faults of each seed.
+GRAY_FAULTS: dict[str, Fault] = {
+    "stall": stall_process,
+    "slow_link": limit_link,
+    "search_path": cut_search_path,
+    "drain": terminate_process,
+}
+ALL_FAULTS = FAULTS | GRAY_FAULTS
 # The promises assume that these never hit a majority of log replicas.
 MINORITY_ONLY_FAULTS = frozenset({"empty_disk", "old_disk", "corrupt_disk", "clock_step"})

@@ -71,6 +71,12 @@ class Network(ExitStack):
         for name in {self._owner_names.get(name, name) for name in receivers}:
             self._run_nft(name, f"delete table ip {table}\n")
 
+    def limit_sending_rate(self, name: str, rate: str | None) -> None:
+        """`rate` has a unit of tc, such as "2mbit". None removes the limit."""
+        change = f"add dev eth0 root tbf rate {rate} burst 32k latency 300ms"
+        arguments = (change if rate else "delete dev eth0 root").split()
+        run_as_root("tc", "-netns", self.get_namespace(name), "qdisc", *arguments)
+
     def _create_namespace(self, name: str) -> None:
         run_as_root("ip", "netns", "add", self.get_namespace(name))
         self.callback(run_as_root, "ip", "netns", "delete", self.get_namespace(name))

@@ -120,6 +120,7 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, force_recovery, (), (override));
   MOCK_METHOD(void, observe_commit_marker, (std::int64_t, raft::MarkerObservation), (override));
   MOCK_METHOD(void, report_unreachable_leader, (), (override));
+  MOCK_METHOD(void, resign_leadership, (std::uint64_t), (override));
   MOCK_METHOD(void, report_waiting_client, (), (override));
 
   replica::ReplicaStatus status;

@@ -7,9 +7,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// With the peer's heartbeat interval and one tick, isolation takes at most 1.9 s.
+// With the peer's heartbeat interval and kProbeInterval, isolation takes at most 1.9 s.
 constexpr milliseconds kMissedSilence{1200};
-// A longer silence, or a stall of this process, makes a node unsteady for kUnsteadyDuration.
+// A longer silence makes a node unsteady for kUnsteadyDuration.
 constexpr milliseconds kMaxSteadySilence{700};
 constexpr milliseconds kUnsteadyDuration{3000};
 // To become isolated, and to remain so.
@@ -55,12 +55,12 @@ std::uint32_t IsolationDetector::count_unreached_partitions(Predicate is_reached
 }
 
 pb::GatewayReach IsolationDetector::measure_reach(Clock::time_point now) const {
-  const Clock::time_point last_stall_end = stalls_.get_last_stall_end(now);
+  const bool is_running_steadily = stalls_.is_running_steadily(now);
   pb::GatewayReach reach;
   reach.set_manifest_version(topology_->manifest.version());
   reach.set_unsteady_partition_count(count_unreached_partitions([&](const Contact& contact) {
-    return now - contact.silent_since <= kMaxSteadySilence &&
-           std::max(contact.last_gap_end, last_stall_end) <= now - kUnsteadyDuration;
+    return is_running_steadily && now - contact.silent_since <= kMaxSteadySilence &&
+           contact.last_gap_end <= now - kUnsteadyDuration;
   }));
   return reach;
 }
@@ -69,9 +69,9 @@ std::uint32_t IsolationDetector::count_missed_partitions(Clock::time_point time,
                                                          Clock::time_point now) const {
   // A response may have arrived during a stall, and still be unread.
   const Clock::time_point last_stall_end = stalls_.get_last_stall_end(now);
+  const bool is_stalling = stalls_.is_stalling_repeatedly(now);
   return count_unreached_partitions([&](const Contact& contact) {
-    return !stalls_.is_stalling(now) &&
-           time - std::max(contact.silent_since, last_stall_end) < kMissedSilence;
+    return !is_stalling && time - std::max(contact.silent_since, last_stall_end) < kMissedSilence;
   });
 }
 

@@ -18,9 +18,12 @@ namespace kestrel::gateway {
 
 class IsolationDetector {
  public:
+  // How often to probe each search node, and to compare with the peers if that is needed.
+  static constexpr std::chrono::milliseconds kProbeInterval{200};
+
   explicit IsolationDetector(std::string gateway_name) : gateway_name_(std::move(gateway_name)) {}
 
-  // Call it every StallHistory::kTickInterval, and then probe each search node of `topology`.
+  // Call it every StallHistory::kTickInterval.
   void record_tick(std::shared_ptr<const query::Topology> topology, Clock::time_point now);
   void record_response(const std::string& node_name, Clock::time_point now);
   // For this gateway's heartbeat. Requires a tick.

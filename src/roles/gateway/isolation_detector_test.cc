@@ -22,6 +22,7 @@ class IsolationDetectorTest : public testing::Test {
         [](const std::string&, int time_ms) { return time_ms; };
     std::map<std::string, std::pair<int, int>> probes;  // The times of sending and response.
     int tick_time_ms = 0;
+    int probe_time_ms = 0;
     int heartbeat_time_ms = -1000;
     pb::NodeStatus heartbeat;
     bool was_isolated = false;
@@ -45,6 +46,9 @@ class IsolationDetectorTest : public testing::Test {
     if (time_ms >= gateway.tick_time_ms) {
       gateway.tick_time_ms = time_ms + StallHistory::kTickInterval.count();
       gateway.detector.record_tick(topology, now);
+    }
+    if (time_ms >= gateway.probe_time_ms) {
+      gateway.probe_time_ms = time_ms + IsolationDetector::kProbeInterval.count();
       for (const auto& node : topology->nodes)
         gateway.probes.try_emplace(node.name, time_ms,
                                    gateway.get_response_time_ms(node.name, time_ms));
@@ -154,11 +158,22 @@ TEST_F(IsolationDetectorTest, OnePauseOfGatewayDoesNotIsolateIt) {
 }
 
 TEST_F(IsolationDetectorTest, RepeatedStallsIsolateGateway) {
-  gateways[0].is_running = runs_briefly;
-  for (const int duration_ms : {2100, 10'000}) {
-    run_for_ms(duration_ms);
-    EXPECT_TRUE(is_isolated(0));
+  for (const int period_ms : {200, 500, 1000}) {
+    gateways[0].is_running = [=](int time_ms) { return time_ms % period_ms < 20; };
+    for (const int duration_ms : {std::max(2100, 3 * period_ms + 100), 10'000}) {
+      run_for_ms(duration_ms);
+      EXPECT_TRUE(is_isolated(0)) << period_ms;
+    }
+    gateways[0].is_running = [](int) { return true; };
+    run_for_ms(20'000 - time_ms % 10'000);
+    EXPECT_FALSE(is_isolated(0)) << period_ms;
   }
+}
+
+TEST_F(IsolationDetectorTest, CpuQuotaDoesNotIsolateGateway) {
+  gateways[0].is_running = [](int time_ms) { return time_ms % 100 < 10; };
+  run_for_ms(20'000);
+  EXPECT_FALSE(was_any_isolated());
 }
 
 TEST_F(IsolationDetectorTest, StallsOfAllGatewaysIsolateNone) {

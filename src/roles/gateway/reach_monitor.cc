@@ -37,14 +37,19 @@ void ReachMonitor::run_tick() {
   loop_->post_after(StallHistory::kTickInterval, [this] { run_tick(); });
   const auto topology = cluster_.get_topology();
   if (!topology) return;
-  update_targets(topology->manifest);
-  for (auto& [name, target] : targets_) {
-    if (!target.is_probing) send_probe(name, target);
+  const Clock::time_point now = Clock::now();
+  const bool is_probe_due = now >= next_probe_at_;
+  if (is_probe_due) {
+    next_probe_at_ = now + IsolationDetector::kProbeInterval;
+    update_targets(topology->manifest);
+    for (auto& [name, target] : targets_) {
+      if (!target.is_probing) send_probe(name, target);
+    }
   }
   const MutexLock lock(mutex_);
   if (!detector_) detector_.emplace(context_.node.name);
-  detector_->record_tick(topology, Clock::now());
-  if (!is_requesting_statuses_ && detector_->needs_peer_statuses(Clock::now()))
+  detector_->record_tick(topology, now);
+  if (is_probe_due && !is_requesting_statuses_ && detector_->needs_peer_statuses(now))
     request_peer_statuses();
 }
 

@@ -44,6 +44,7 @@ class ReachMonitor {
   // Used only on the loop.
   std::map<std::string, Target> targets_;
   std::uint64_t manifest_version_ = 0;
+  Clock::time_point next_probe_at_;
   bool is_requesting_statuses_ = false;
 
   mutable Mutex mutex_;

@@ -10,6 +10,12 @@ namespace {
 constexpr TimeMs kMaxObservationGapMs = 1000;
 // Gateways probe a node several times within this delay.
 constexpr TimeMs kReadmissionDelayMs = 1000;
+// A gateway that restarts needs this long to find a node unreachable again.
+constexpr TimeMs kMaxUnreachabilityGapMs = 6000;
+
+bool is_running(const pb::NodeStatus& status) {
+  return std::cmp_less(status.age_ms(), kUnresponsiveTimeoutMs) && !status.is_disconnected();
+}
 
 // A restarted replica holds evicted rows again for a while, which must start no split or handoff.
 std::uint64_t count_unevicted_rows(std::uint64_t row_count, const pb::Segment& segment) {
@@ -24,6 +30,11 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
     observed_time_ms_ += std::min(monotonic_time_ms - last_update_time_ms_, kMaxObservationGapMs);
   }
   last_update_time_ms_ = monotonic_time_ms;
+  // By role: the running nodes that gateways reach, minus those that they do not.
+  std::map<std::string, int> reach_balances;
+  for (const pb::NodeStatus& status : statuses) {
+    if (is_running(status)) reach_balances[status.role()] += status.is_unreachable() ? -1 : 1;
+  }
   for (const pb::NodeStatus& status : statuses) {
     Entry& entry = entries_[status.name()];
     const auto has_become_ready = [&](const pb::SegmentStatus& segment) {
@@ -42,6 +53,8 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
     // Each log leader counts a stalled node's age_ms from the start of its own term.
     entry.heartbeat_time_ms =
         status.stalled_component().empty() ? time_ms : std::min(time_ms, entry.heartbeat_time_ms);
+    update_reachability(
+        status.is_unreachable() && is_running(status) && reach_balances[status.role()] >= 0, entry);
     if (!is_responsive(status.name()))
       entry.readmission_time_ms = observed_time_ms_ + kReadmissionDelayMs;
     entry.segments.clear();
@@ -52,6 +65,20 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
       entry.refusal_times_ms.insert(
           *refusal_times_ms.try_emplace(segment.segment_id(), observed_time_ms_).first);
     }
+  }
+}
+
+// A gap in the reports ends the silence once it is longer than they have lasted, or than the limit.
+void NodeTable::update_reachability(bool is_unreachable, Entry& entry) const {
+  auto& times_ms = entry.unreachable_times_ms;
+  if (is_unreachable)
+    times_ms = {times_ms ? times_ms->first : observed_time_ms_, observed_time_ms_};
+  if (!times_ms) return;
+  const auto [first_ms, last_ms] = *times_ms;
+  if (observed_time_ms_ - last_ms > std::min(last_ms - first_ms, kMaxUnreachabilityGapMs)) {
+    times_ms.reset();
+  } else {
+    entry.heartbeat_time_ms = std::min(entry.heartbeat_time_ms, first_ms);
   }
 }
 

@@ -1,10 +1,12 @@
 // The controller's failure detector and its view of what each node has loaded. Not thread-safe.
 //
 // A node's silence counts only while the controller observes the heartbeat table. A log outage or
-// a pause of the controller itself therefore makes no node look dead.
+// a pause of the controller itself therefore makes no node look dead. A search node that no gateway
+// reaches counts as silent, unless that holds for most of its tier: the gateways are then at fault.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -75,9 +77,13 @@ class NodeTable {
     std::map<SegmentId, const pb::SegmentStatus*> segments;  // Point into `status`.
     TimeMs heartbeat_time_ms = 0;                            // On the observed clock.
     TimeMs readmission_time_ms = 0;
+    // The first and the last of the current reports that it is running but unreachable.
+    std::optional<std::pair<TimeMs, TimeMs>> unreachable_times_ms;
     TimeMs load_progress_time_ms = 0;
     std::map<SegmentId, TimeMs> refusal_times_ms;  // Since when each segment has lacked space.
   };
+
+  void update_reachability(bool is_unreachable, Entry& entry) const;
 
   std::map<std::string, Entry> entries_;
   TimeMs observed_time_ms_ = 0;

@@ -25,5 +25,46 @@ TEST(NodeTableTest, LeaderChangeDoesNotResetTheSilenceOfAStalledNode) {
   EXPECT_TRUE(table.is_responsive("hot-0"));
 }
 
+class UnreachableNodeTest : public testing::Test {
+ protected:
+  // The first `unreachable_count` of four hot nodes are unreachable.
+  void run_for_seconds(int seconds, int unreachable_count) {
+    std::array<pb::NodeStatus, 4> statuses;
+    for (int index = 0; index < 4; ++index) {
+      statuses[index].set_name("hot-" + std::to_string(index));
+      statuses[index].set_role("hot");
+      statuses[index].set_is_unreachable(index < unreachable_count);
+    }
+    for (; seconds > 0; --seconds) table.update_statuses(statuses, time_ms += 1000);
+  }
+
+  NodeTable table;
+  TimeMs time_ms = 0;
+};
+
+TEST_F(UnreachableNodeTest, IsSilentThroughTheRestartOfAGateway) {
+  run_for_seconds(51, 2);
+  run_for_seconds(5, 0);
+  run_for_seconds(35, 2);
+  EXPECT_EQ(table.get_silence_ms("hot-0"), 90'000);
+  EXPECT_TRUE(table.is_responsive("hot-2"));
+  run_for_seconds(7, 0);
+  EXPECT_TRUE(table.is_responsive("hot-0"));
+}
+
+TEST_F(UnreachableNodeTest, StaysResponsiveAfterShortReports) {
+  for (int round = 0; round < 10; ++round) {
+    run_for_seconds(2, 1);
+    run_for_seconds(1, 0);
+    ASSERT_TRUE(table.is_responsive("hot-0"));
+    run_for_seconds(1, 0);
+  }
+}
+
+TEST_F(UnreachableNodeTest, StaysResponsiveIfMostOfItsTierIsUnreachable) {
+  run_for_seconds(100, 3);
+  EXPECT_EQ(table.get_silence_ms("hot-0"), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::planner

@@ -191,6 +191,8 @@ class Replica {
   // A client reaches this replica but no leader. If that lasts, the leader resigns although other
   // clients reach it. Each replica does so at most once in 30 s.
   virtual void report_unreachable_leader() = 0;
+  // Starts an election among the others, if this replica still leads in `term`.
+  virtual void resign_leadership(std::uint64_t term) = 0;
 
   // Declares that the entries up to `index` are durable elsewhere, and replaces the last such call.
   // This replica then deletes whole segment files, once a snapshot covers them, and its peers no

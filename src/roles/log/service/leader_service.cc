@@ -380,6 +380,7 @@ pb::ReplicaDescription LeaderService::describe_replica() const {
   description.set_is_leader(status.is_leader);
   description.set_is_recovering(status.is_recovering);
   description.set_term(status.term);
+  description.set_is_steady(slow_leader_monitor_.is_steady());
   description.set_recovery_problem(std::string(status.recovery_problem));
   description.set_is_store_outdated(status.is_store_outdated);
   description.set_unreadable_entry_index(status.unreadable_entry.index);

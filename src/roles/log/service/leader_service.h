@@ -10,6 +10,7 @@
 #include "roles/log/service/node_table.h"
 #include "roles/log/service/object_admission.h"
 #include "roles/log/service/request_pool.h"
+#include "roles/log/service/slow_leader_monitor.h"
 #include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::log {
@@ -65,6 +66,7 @@ class LeaderService {
   PendingWrites pending_writes_;
   bool is_pacing_scheduled_ = false;  // Used only on the replica's loop.
   NodeTable nodes_;
+  SlowLeaderMonitor slow_leader_monitor_{name_, credentials_, replica_};
   ObjectAdmission object_admission_;
   RequestPool workers_{1};
   RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.
