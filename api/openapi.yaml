@@ -638,6 +638,12 @@ components:
         images: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ProductImage"}}
         model: {$ref: "#/components/schemas/Model"}
         attributes: {$ref: "#/components/schemas/AttributeValues"}
+        keep_unchanged:
+          type: boolean
+          default: false
+          description: >-
+            An image whose product, merchant, category and vector are unchanged keeps its tier and
+            `uploaded_at`, and gets the new attributes. The write then needs the search nodes.
         version: {$ref: "#/components/schemas/Version"}
     ProductImage:
       type: object

@@ -41,11 +41,13 @@ class Gateway(HttpClient):
     def load_images(self, images: Iterable[Json]) -> int:
         return self.load_items("/v1/images", "images", images)
 
-    def replace_product(self, product_id: int, images: Iterable[Json], merchant_id: int = 1) -> int:
+    def replace_product(
+        self, product_id: int, images: Iterable[Json], merchant_id: int = 1, **fields: Any
+    ) -> int:
         """Take each image's ID, vector and category from an upload item."""
         names = ("image_id", "vector", "category_id")
         items = [{name: image[name] for name in names if name in image} for image in images]
-        body = {"merchant_id": merchant_id, "images": items}
+        body = {"merchant_id": merchant_id, "images": items, **fields}
         reply = self.call_endpoint("PUT", f"/v1/products/{product_id}/images", body)
         return int(reply["log_position"])
 

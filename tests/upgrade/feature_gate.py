@@ -33,6 +33,16 @@ ATTRIBUTE_REQUESTS: list[tuple[str, str, Json]] = [
         {"vector": make_vector(1), "buyer": DEFAULT_BUYER, "exclude_merchant_ids": [1]},
     ),
 ]
+# It would upload the image again.
+KEEP_REQUEST: tuple[str, str, Json] = (
+    "PUT",
+    "/v1/products/1/images",
+    {
+        "merchant_id": 1,
+        "images": [{"image_id": 1, "vector": make_vector(1)}],
+        "keep_unchanged": True,
+    },
+)
 
 
 def get_status(cluster: Cluster) -> Json:
@@ -61,7 +71,7 @@ def send_until_available(gateway: Gateway, request: tuple[str, str, Json]) -> Re
 
 def check_new_features_are_refused(cluster: Cluster) -> None:
     for gateway, request in itertools.product(
-        cluster.gateways, [ROTATION_REQUEST, *ATTRIBUTE_REQUESTS]
+        cluster.gateways, [ROTATION_REQUEST, KEEP_REQUEST, *ATTRIBUTE_REQUESTS]
     ):
         response = send_until_available(gateway, request)
         assert response.status == 409, response

@@ -136,6 +136,7 @@ def apply_event(client: Client, event: Event) -> WriteResult:
                 [image["vector"] for image in images],
                 category_ids=[image.get("category_id", 0) for image in images],
                 attributes=parse_attributes(event) or None,
+                keep_unchanged=True,
                 version=version,
             )
         case "attributes":

@@ -76,7 +76,7 @@ def _encode_operand(operator_name: str, operand: Any, name: str) -> Any:
     if operator_name == "in":
         return [_encode_number(item, name) for item in convert_to_list(operand, name)]
     if operator_name in ("any", "all", "none"):
-        return _encode_tags(operand, name)
+        return encode_tags(operand, name)
     return _encode_number(operand, name)
 
 
@@ -85,7 +85,7 @@ def _encode_value(value: Any, name: str) -> Any:
         return _encode_number(value, name)
     if is_single_pass(value):
         raise TypeError(f"{name} must not be an iterator, which a repeated call would find empty")
-    return _encode_tags(value, name)
+    return encode_tags(value, name)
 
 
 def _encode_number(value: Any, name: str) -> int:
@@ -101,7 +101,7 @@ def _encode_number(value: Any, name: str) -> int:
     return number
 
 
-def _encode_tags(values: Any, name: str) -> list[str]:
+def encode_tags(values: Any, name: str) -> list[str]:
     tags = convert_to_list(values, name)
     for tag in tags:
         if not isinstance(tag, str) or not 0 < len(tag.encode()) <= MAX_TAG_BYTES:

@@ -194,10 +194,14 @@ class Client:
         *,
         category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
         attributes: AttributeValues | None = None,
+        keep_unchanged: bool = False,
         version: Id | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Atomically make these images, at most 1,000, the product's only ones."""
+        """Atomically make these images, at most 1,000, the product's only ones.
+
+        With `keep_unchanged`, an image that is already stored keeps its tier and upload time.
+        """
         ids = encode_ids(image_ids, "image_ids")
         _check_iterator(image_ids, ids, idempotency_key)
         rows = zip(
@@ -215,6 +219,8 @@ class Client:
         )
         if attributes is not None:
             body["attributes"] = encode_values(attributes, "attributes")
+        if keep_unchanged:
+            body["keep_unchanged"] = True
         key = idempotency_key or uuid.uuid4().hex
         return self._send_write("PUT", _get_product_images_path(product_id), body, key, 0)
 

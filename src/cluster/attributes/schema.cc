@@ -109,6 +109,15 @@ std::optional<AttributeIndex> Schema::find_attribute(std::string_view name) cons
   return found - message_.attributes().begin();
 }
 
+std::uint32_t Schema::get_product_attribute_mask() const {
+  static_assert(kMaxAttributeCount <= 32);
+  std::uint32_t mask = 0;
+  for (AttributeIndex index = 0; index < get_size(); ++index) {
+    if (get_attribute(index).target() == pb::ATTRIBUTE_TARGET_PRODUCT) mask |= 1U << index;
+  }
+  return mask;
+}
+
 std::optional<TagIndex> Schema::find_tag(AttributeIndex index, std::string_view tag) const {
   const auto found = tag_indexes_[index].find(absl::string_view(tag.data(), tag.size()));
   if (found == tag_indexes_[index].end()) return std::nullopt;

@@ -42,6 +42,8 @@ class Schema {
     return message_.attributes().at(static_cast<int>(index));
   }
   std::optional<AttributeIndex> find_attribute(std::string_view name) const;
+  // Bit i is set if attribute i is one of products.
+  std::uint32_t get_product_attribute_mask() const;
   std::optional<TagIndex> find_tag(AttributeIndex index, std::string_view tag) const;
 
  private:

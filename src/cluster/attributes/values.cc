@@ -98,6 +98,37 @@ Status TagEncoder::add_tag(AttributeIndex attribute, std::string_view tag, std::
   return {};
 }
 
+void remove_unused_tags(pb::AttributeChanges& changes,
+                        google::protobuf::RepeatedPtrField<pb::NewTag>& new_tags) {
+  absl::flat_hash_map<std::pair<AttributeIndex, TagIndex>, pb::NewTag> tags;
+  absl::flat_hash_map<AttributeIndex, TagIndex> next_indexes;
+  for (pb::NewTag& tag : new_tags) {
+    next_indexes.try_emplace(tag.attribute(), tag.index());
+    pb::NewTag& entry = tags[{tag.attribute(), tag.index()}];
+    entry = std::move(tag);
+    entry.set_index(kMaxTagCount);  // Until its first use.
+  }
+  new_tags.Clear();
+  const auto renumber_tag = [&](AttributeIndex attribute, TagIndex index) {
+    const auto entry = tags.find(std::pair(attribute, index));
+    if (entry == tags.end()) return index;
+    pb::NewTag& tag = entry->second;
+    if (tag.index() == kMaxTagCount) {
+      tag.set_index(next_indexes[attribute]++);
+      *new_tags.Add() = tag;
+    }
+    return tag.index();
+  };
+  for (pb::AttributeChange& change : *changes.mutable_changes()) {
+    for (pb::AttributeValue& value : *change.mutable_values()) {
+      std::string bitmap;
+      for (const TagIndex index : list_tags(value.tags()))
+        insert_tag(renumber_tag(value.attribute(), index), bitmap);
+      if (value.has_tags()) value.set_tags(std::move(bitmap));
+    }
+  }
+}
+
 const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex attribute) {
   const auto found = std::ranges::find(values, attribute, &pb::AttributeValue::attribute);
   return found == values.end() ? nullptr : &*found;

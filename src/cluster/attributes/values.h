@@ -41,6 +41,10 @@ class TagEncoder {
   absl::flat_hash_map<AttributeIndex, absl::flat_hash_map<std::string, TagIndex>> new_indexes_;
 };
 
+// Removes the `new_tags` of a TagEncoder that `changes` lack, and numbers the others without gaps.
+void remove_unused_tags(pb::AttributeChanges& changes,
+                        google::protobuf::RepeatedPtrField<pb::NewTag>& new_tags);
+
 // Returns null if the attribute is not in `values`.
 const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex attribute);
 void sort_values(ValueList& values);

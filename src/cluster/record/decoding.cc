@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "cluster/record/attribute_words.h"
+#include "cluster/record/kept_images.h"
 
 namespace kestrel::record {
 
@@ -18,7 +19,7 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
   switch (write.kind_case()) {
     case pb::Write::kUploadImages: {
       const pb::ImageUpload& upload = write.upload_images();
-      RowChangeList changes = make_changes(RowChange::kMaskImage, upload.image_ids());
+      RowChangeList changes = make_changes(RowChange::kMaskImage, list_added_images(upload));
       if (upload.replaces_product()) {
         changes.insert(changes.begin(),
                        {RowChange::kMaskProduct, {upload.product_ids().data(), 1}});
@@ -56,6 +57,9 @@ std::span<const MerchantId> list_import_masks(const pb::Write& write) {
 }
 
 std::vector<AttributeChange> list_attribute_changes(const pb::Record& record) {
+  const pb::ImageUpload& upload = record.write().upload_images();
+  if (const auto values = list_kept_image_values(upload); !values.empty())
+    return {{upload.product_ids(0), record.last_position(), pack_attributes(values)}};
   std::vector<AttributeChange> changes;
   absl::flat_hash_map<ProductId, std::size_t> indexes;
   LogPosition position = record.first_position();
@@ -95,6 +99,10 @@ Result<RowBatch> decode_rows(const pb::Record& record) {
   AttributeTable attributes;
   for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const int index = upload.has_selected_images() ? selected_indexes.at(row_index) : row_index;
+    if (std::cmp_greater_equal(index, list_added_images(upload).size())) {
+      rows.resize(row_index);
+      break;
+    }
     ImageRow& row = rows[row_index];
     row = {.image_id = upload.image_ids(index),
            .product_id = upload.product_ids(index),

@@ -24,6 +24,7 @@ using RowChangeList = absl::InlinedVector<RowChanges, 2>;
 // Returns the changes in the order in which they apply, or none for a write that changes no row.
 // An upload masks the older copies of its images. A replacement first masks its product. A staged
 // write changes only the rows of segments that belong to its import. A finished_scan changes none.
+// The product's mask spares the stored rows of list_kept_images().
 RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id = 0);
 
 // Returns the merchants whose rows `write` removes from a bulk import that starts after it, beyond

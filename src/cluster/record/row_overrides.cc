@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/record/decoding.h"
+#include "cluster/record/kept_images.h"
 
 namespace kestrel::record {
 
@@ -55,6 +56,7 @@ void RowOverrides::add_write(const pb::Write& write, TimeMs time_ms) {
     if (change == RowChange::kMaskProduct) products_.set_flags(ids, true);
     if (change == RowChange::kMaskImage) images_.set_flags(ids, true);
   }
+  images_.set_flags(list_kept_images(write.upload_images()), true);
 }
 
 void RowOverrides::add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version,
@@ -95,7 +97,6 @@ bool is_imported_row_write(const pb::Write& write) {
 
 pb::Write extract_row_overrides(const pb::Write& write) {
   pb::Write extract;
-  if (write.has_scan_page()) return extract;
   if (write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants()) {
     extract = write;
     extract.clear_versions();
@@ -107,6 +108,8 @@ pb::Write extract_row_overrides(const pb::Write& write) {
     *upload.mutable_image_ids() = write.upload_images().image_ids();
     upload.set_replaces_product(write.upload_images().replaces_product());
     if (upload.replaces_product()) upload.add_product_ids(write.upload_images().product_ids(0));
+    if (const std::uint32_t kept_count = write.upload_images().kept_images().count())
+      upload.mutable_kept_images()->set_count(kept_count);
     if (write.has_import_origin()) *extract.mutable_import_origin() = write.import_origin();
   }
   return extract;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/vector.h"
+#include "cluster/record/kept_images.h"
 
 namespace kestrel::record {
 namespace {
@@ -92,6 +93,19 @@ void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write
   remove_elements(indexes, *list.mutable_ids());
 }
 
+void remove_stale_values(const google::protobuf::RepeatedField<std::uint32_t>& indexes,
+                         pb::Write& write) {
+  pb::AttributeChanges& list = write.has_change_product_attributes()
+                                   ? *write.mutable_change_product_attributes()
+                                   : *write.mutable_change_merchant_attributes();
+  for (const std::uint32_t index : indexes) {
+    pb::AttributeChange& change = list.mutable_changes()->at(static_cast<int>(index));
+    change.set_is_stale(true);
+    change.clear_values();
+  }
+  attributes::remove_unused_tags(list, *write.mutable_new_tags());
+}
+
 void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& write) {
   const int superseded_count = std::ssize(indexes);
   if (superseded_count == 0) return;
@@ -101,6 +115,12 @@ void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& 
   if (superseded_count == upload.image_ids_size()) {
     const std::uint64_t product_id = upload.product_ids(0);
     return write.mutable_delete_products()->add_ids(product_id);
+  }
+  if (upload.has_kept_images()) {
+    const std::size_t added_count = list_added_images(upload).size();
+    upload.mutable_kept_images()->set_count(
+        upload.kept_images().count() -
+        (indexes.end() - std::ranges::lower_bound(indexes, added_count)));
   }
   std::string vectors;
   for (std::uint32_t index = 0; index < upload.vectors().size() / sizeof(HalfVector); ++index) {

@@ -32,6 +32,11 @@ const pb::AttributeChanges* find_attribute_changes(const pb::Write& write);
 // Removes some, but not all, items of a versioned write. `indexes` are ascending.
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write);
 
+// Marks the changes of attributes with these indexes as stale, and removes their values and the new
+// tags that no other change has. The write's schema must lack all of its new tags.
+void remove_stale_values(const google::protobuf::RepeatedField<std::uint32_t>& indexes,
+                         pb::Write& write);
+
 // Removes from a replacement what writes with higher versions have deleted or set: the images with
 // these ascending indexes, or for rules the mode, which has index 0. A replacement that loses all
 // of its images becomes a delete of the product.

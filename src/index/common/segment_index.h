@@ -28,8 +28,9 @@ struct RowChangeRun {
   RowChange change;
   std::span<const std::uint64_t> ids;
   LogPosition first_position;
-  // Only with kMaskMerchant and one ID: the ascending products whose rows the mask does not affect.
-  std::span<const ProductId> kept_product_ids = {};
+  // Only with one ID, and ascending: the products that a kMaskMerchant spares, or the images that a
+  // kMaskProduct does.
+  std::span<const std::uint64_t> kept_ids = {};
 };
 
 // A loaded hot graph or cold segment with its masks.

@@ -26,13 +26,22 @@ bool ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
   return has_masked_row;
 }
 
+template <typename Visit>
+void ChangeApplier::visit_rows(RowChange change, std::uint64_t id, const Visit& visit) const {
+  const auto previous = changed_row_ends_.find(std::pair(change, id));
+  const std::uint32_t first_row =
+      std::max(data_.first_row.load(), previous == changed_row_ends_.end() ? 0 : previous->second);
+  if (change != RowChange::kMaskMerchant) {
+    data_.products.visit_rows(id, first_row, visit);
+  } else if (const auto merchant_index = data_.merchants.find_list(id)) {
+    data_.visit_merchant_rows(*merchant_index, first_row, visit);
+  }
+}
+
 bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition position) {
   if (change == RowChange::kMaskImage) return mask_image(id, position);
   const bool is_delisting = change == RowChange::kDelistProduct;
   const bool is_listing_change = is_delisting || change == RowChange::kRelistProduct;
-  const auto previous = changed_row_ends_.find(std::pair(change, id));
-  const std::uint32_t first_row =
-      std::max(data_.first_row.load(), previous == changed_row_ends_.end() ? 0 : previous->second);
   std::uint32_t changed_row_end = data_.rows.size();
   std::size_t row_count = 0;
   std::vector<std::uint32_t> masked_rows;
@@ -46,11 +55,7 @@ bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
       changed_row_end = std::min(changed_row_end, row_index);
     }
   };
-  if (change != RowChange::kMaskMerchant) {
-    data_.products.visit_rows(id, first_row, change_row);
-  } else if (const auto merchant_index = data_.merchants.find_list(id)) {
-    data_.visit_merchant_rows(*merchant_index, first_row, change_row);
-  }
+  visit_rows(change, id, change_row);
   data_.states.mask_rows(std::move(masked_rows), position);
   if (is_listing_change) {
     const auto opposite = is_delisting ? RowChange::kRelistProduct : RowChange::kDelistProduct;
@@ -60,17 +65,16 @@ bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
   return row_count > 0;
 }
 
-std::vector<ImageId> ChangeApplier::mask_merchant_partially(
-    MerchantId merchant_id, LogPosition position, std::span<const ProductId> kept_product_ids) {
+std::vector<ImageId> ChangeApplier::mask_partially(RowChange change, std::uint64_t id,
+                                                   LogPosition position,
+                                                   std::span<const std::uint64_t> kept_ids) {
   std::vector<ImageId> image_ids;
   std::vector<std::uint32_t> masked_rows;
-  const auto merchant_index = data_.merchants.find_list(merchant_id);
-  if (!merchant_index) return image_ids;
-  data_.visit_merchant_rows(*merchant_index, 0, [&](std::uint32_t row_index) {
+  const auto kept_field = change == RowChange::kMaskMerchant ? kProductId : kImageId;
+  visit_rows(change, id, [&](std::uint32_t row_index) {
     if (data_.states.is_masked(row_index, position) ||
         data_.rows.read_field(row_index, kPosition) >= position ||
-        std::ranges::binary_search(kept_product_ids,
-                                   data_.rows.read_field(row_index, kProductId))) {
+        std::ranges::binary_search(kept_ids, data_.rows.read_field(row_index, kept_field))) {
       return;
     }
     masked_rows.push_back(row_index);

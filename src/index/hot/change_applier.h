@@ -15,13 +15,16 @@ class ChangeApplier {
 
   // Positions must ascend from call to call. Returns false only if the change has no effect.
   bool apply_change(RowChange change, std::uint64_t id, LogPosition position);
-  // Masks the merchant's rows, except those of the ascending `kept_product_ids`. Returns the images
-  // of the rows that were not masked before.
-  std::vector<ImageId> mask_merchant_partially(MerchantId merchant_id, LogPosition position,
-                                               std::span<const ProductId> kept_product_ids);
+  // Masks the rows of a merchant or product, except those of index::RowChangeRun::kept_ids. Returns
+  // the images of the rows that were not masked before.
+  std::vector<ImageId> mask_partially(RowChange change, std::uint64_t id, LogPosition position,
+                                      std::span<const std::uint64_t> kept_ids);
 
  private:
   bool mask_image(ImageId image_id, LogPosition position);
+  // Calls visit(row_index) for the rows of the merchant or product that `change` may affect.
+  template <typename Visit>
+  void visit_rows(RowChange change, std::uint64_t id, const Visit& visit) const;
 
   IndexData& data_;
   // For large products and merchants: the change has no further effect on the rows below this.

@@ -223,9 +223,9 @@ std::vector<HotIndex::MatchedChange> HotIndex::apply_and_match(const index::RowC
   const auto guard = data_->epochs.enter_read();
   std::vector<MatchedChange> matches;
   for (LogPosition position = run.first_position; const std::uint64_t id : run.ids) {
-    if (!run.kept_product_ids.empty()) {
+    if (!run.kept_ids.empty()) {
       for (const ImageId image_id :
-           applier_->mask_merchant_partially(id, position, run.kept_product_ids)) {
+           applier_->mask_partially(run.change, id, position, run.kept_ids)) {
         matches.push_back({RowChange::kMaskImage, image_id, position});
       }
     } else if (applier_->apply_change(run.change, id, position)) {

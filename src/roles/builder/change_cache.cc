@@ -1,5 +1,7 @@
 #include "roles/builder/change_cache.h"
 
+#include "cluster/record/kept_images.h"
+
 namespace kestrel::builder {
 namespace {
 
@@ -38,10 +40,15 @@ void ChangeBlock::add_record(const pb::Record& record) {
   if (!import_masks.empty()) changes = {{RowChange::kMaskMerchant, import_masks}};
   for (const auto& [change, ids] : changes) {
     if (import_id != 0) staged_import_ids_[record.first_position()] = import_id;
+    const auto kept_ids = change == RowChange::kMaskProduct
+                              ? record::list_kept_images(record.write().upload_images())
+                              : std::span<const ImageId>();
+    const bool is_upload = record.write().has_upload_images();
     runs_.push_back({record.first_position(), static_cast<std::uint32_t>(ids.size()),
-                     static_cast<std::uint8_t>(change), record.write().has_upload_images(),
-                     !kept_products.empty(), import_id != 0, !import_masks.empty()});
+                     static_cast<std::uint32_t>(kept_ids.size()), static_cast<std::uint8_t>(change),
+                     is_upload, !kept_products.empty(), import_id != 0, !import_masks.empty()});
     ids_.insert(ids_.end(), ids.begin(), ids.end());
+    ids_.insert(ids_.end(), kept_ids.begin(), kept_ids.end());
   }
   for (const auto& [product_id, position, words] : record::list_attribute_changes(record)) {
     attribute_changes_.push_back({product_id, position, words.size()});

@@ -34,9 +34,10 @@ class ChangeBlock {
                         run.first_position,
                         run.is_upload,
                         run.keeps_products ? &kept_products_.at(run.first_position) : nullptr,
-                        run.is_import_mask});
+                        run.is_import_mask,
+                        {ids + run.id_count, run.kept_image_count}});
       }
-      ids += run.id_count;
+      ids += run.id_count + run.kept_image_count;
     }
   }
 
@@ -58,9 +59,10 @@ class ChangeBlock {
   struct Run {
     LogPosition first_position;
     std::uint32_t id_count;
-    std::uint8_t change;
-    bool is_upload;
-    bool keeps_products;
+    std::uint32_t kept_image_count : 24;  // They follow the run's IDs.
+    std::uint8_t change : 4;
+    bool is_upload : 1;
+    bool keeps_products : 1;
     bool is_staged : 1;
     bool is_import_mask : 1;
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/record/kept_images.h"
+
 namespace kestrel::builder {
 
 ChangeSet::ChangeSet(const pb::Manifest& manifest, IdFilter selects_image, IdFilter selects_product)
@@ -17,8 +19,13 @@ ChangeSet::ChangeSet(const pb::Manifest& manifest, IdFilter selects_image, IdFil
 
 void ChangeSet::add_record(const pb::Record& record) {
   for (const auto& [change, ids] : record::list_row_changes(record.write())) {
-    const ChangeRun run{change, ids, record.first_position(), record.write().has_upload_images(),
-                        &record.write().kept_products()};
+    const ChangeRun run{change,
+                        ids,
+                        record.first_position(),
+                        record.write().has_upload_images(),
+                        &record.write().kept_products(),
+                        /*is_import_mask=*/false,
+                        record::list_kept_images(record.write().upload_images())};
     for (std::size_t index = 0; index < ids.size(); ++index) add_change(run, index);
   }
   for (const MerchantId id : record::list_import_masks(record.write())) add_import_mask(id);
@@ -42,15 +49,21 @@ void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
     case RowChange::kMaskImage:
       if (!selects_image_ || selects_image_(id)) add_mask(image_masks_);
       return;
-    case RowChange::kMaskProduct:
-      return add_mask(product_masks_);
+    case RowChange::kMaskProduct: {
+      if (run.kept_image_ids.empty()) return add_mask(product_masks_);
+      PartialMask& partial = partial_product_masks_[id];
+      kept_id_count_ += run.kept_image_ids.size() - partial.kept_ids.size();
+      partial = {{run.first_position + id_index, masks_imported_rows},
+                 {run.kept_image_ids.begin(), run.kept_image_ids.end()}};
+      return;
+    }
     case RowChange::kMaskMerchant: {
       if (run.is_import_mask) return add_import_mask(id);
       const auto kept_ids = run.kept_products != nullptr
                                 ? record::find_kept_products(*run.kept_products, id)
                                 : std::span<const ProductId>();
       if (kept_ids.empty()) return add_mask(merchant_masks_);
-      kept_product_count_ += kept_ids.size();
+      kept_id_count_ += kept_ids.size();
       return partial_merchant_masks_[id].push_back(
           {{run.first_position + id_index, masks_imported_rows},
            {kept_ids.begin(), kept_ids.end()}});
@@ -69,14 +82,16 @@ void ChangeSet::add_matched_change(const delta::Change& change) {
 }
 
 std::size_t ChangeSet::get_entry_count() const {
-  return image_masks_.size() + product_masks_.size() + merchant_masks_.size() +
-         kept_product_count_ + listing_states_.size() + attribute_changes_.get_entry_count();
+  return image_masks_.size() + product_masks_.size() + merchant_masks_.size() + kept_id_count_ +
+         2 * partial_product_masks_.size() + listing_states_.size() +
+         attribute_changes_.get_entry_count();
 }
 
 void ChangeSet::clear() {
   for (Masks* masks : {&image_masks_, &product_masks_, &merchant_masks_}) masks->clear();
   partial_merchant_masks_.clear();
-  kept_product_count_ = 0;
+  partial_product_masks_.clear();
+  kept_id_count_ = 0;
   listing_states_.clear();
   attribute_changes_ = {};
 }
@@ -93,11 +108,17 @@ std::size_t ChangeSet::compact_rows(std::span<ImageRow> rows) const {
       const auto mask = masks.find(id);
       return mask != masks.end() && follows_row(mask->second);
     };
+    const auto is_masked_by = [&](const PartialMask& partial, std::uint64_t id) {
+      return follows_row(partial.mask) && !std::ranges::binary_search(partial.kept_ids, id);
+    };
+    if (const auto partial = partial_product_masks_.find(row.product_id);
+        partial != partial_product_masks_.end() && is_masked_by(partial->second, row.image_id)) {
+      return true;
+    }
     if (const auto masks = partial_merchant_masks_.find(row.merchant_id);
         masks != partial_merchant_masks_.end() &&
         std::ranges::any_of(masks->second, [&](const PartialMask& partial) {
-          return follows_row(partial.mask) &&
-                 !std::ranges::binary_search(partial.kept_product_ids, row.product_id);
+          return is_masked_by(partial, row.product_id);
         })) {
       return true;
     }

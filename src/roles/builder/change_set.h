@@ -21,6 +21,7 @@ struct ChangeRun {
   bool is_upload;
   const record::KeptProductLists* kept_products = nullptr;  // Of the record. May be null.
   bool is_import_mask = false;                              // See record::list_import_masks.
+  std::span<const ImageId> kept_image_ids = {};  // Of the record. kMaskProduct spares them.
 };
 
 class ChangeSet {
@@ -67,7 +68,8 @@ class ChangeSet {
 
   struct PartialMask {
     Mask mask;
-    std::vector<ProductId> kept_product_ids;  // Ascending.
+    std::vector<std::uint64_t>
+        kept_ids;  // Ascending: products of a merchant, or images of a product.
   };
 
   struct ListingState {
@@ -85,7 +87,9 @@ class ChangeSet {
   Masks product_masks_;
   Masks merchant_masks_;
   absl::flat_hash_map<MerchantId, std::vector<PartialMask>> partial_merchant_masks_;
-  std::size_t kept_product_count_ = 0;  // Of partial_merchant_masks_.
+  // Only the last. A kept image that an earlier one masked was uploaded again, which masks it too.
+  absl::flat_hash_map<ProductId, PartialMask> partial_product_masks_;
+  std::size_t kept_id_count_ = 0;  // Of both kinds of partial masks.
   absl::flat_hash_map<ProductId, ListingState> listing_states_;
   record::AttributeChangeSet attribute_changes_;
 };

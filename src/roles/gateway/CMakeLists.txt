@@ -1,5 +1,5 @@
 kestrel_add_library(gateway DEPENDS kestrel_http kestrel_log_client kestrel_query kestrel_summary
-                    kestrel_recall kestrel_record PkgConfig::prometheus)
+                    kestrel_recall kestrel_record kestrel_simd PkgConfig::prometheus)
 
 # Embeds each console file as an initializer {name, content} in roles/gateway/console_files.inc.
 file(GLOB console_paths CONFIGURE_DEPENDS console/*)

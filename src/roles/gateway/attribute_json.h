@@ -33,6 +33,7 @@ class AttributeReader {
                    pb::AttributeChange& change);
   void read_filter(const http::JsonValue& object, ParsedFilter& filter);
 
+  const attributes::Schema& get_schema() const { return *schema_; }
   // Whether an error was a name that a later schema may declare.
   bool has_undeclared_name() const { return has_undeclared_name_; }
   // The value of pb::Write.new_tags.

@@ -1,5 +1,8 @@
+#include "cluster/manifest/feature_level.h"
+#include "cluster/record/kept_images.h"
 #include "cluster/record/versions.h"
 #include "roles/gateway/endpoints.h"
+#include "roles/gateway/image_comparison.h"
 #include "roles/gateway/merchant_scanner.h"
 #include "roles/gateway/product_lookup.h"
 #include "roles/gateway/write_json.h"
@@ -19,7 +22,7 @@ struct WriteSummary {
 };
 
 WriteSummary summarize_write(const pb::Write& write) {
-  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
+  WriteSummary summary{record::list_added_images(write.upload_images()).size(),
                        write.upload_images().replaces_product(), write.has_declare_attributes(),
                        record::list_versioned_ids(write)};
   const pb::AttributeChanges* list = record::find_attribute_changes(write);
@@ -100,7 +103,7 @@ std::uint64_t compute_request_fingerprint(const Call& call, const http::JsonValu
                           body.compute_fingerprint());
 }
 
-// One write request, across the appends that a late deletion needs.
+// One write request, across all of its appends.
 struct Submission {
   Call call;
   std::uint64_t request_fingerprint;
@@ -198,19 +201,61 @@ void encode_request_again(const Submission& submission, LogPosition schema_posit
   });
 }
 
+void submit_with_kept_images(const Submission& submission, pb::Write replacement,
+                             LogPosition min_position) {
+  const Call& call = submission.call;
+  // Leaves time for the append.
+  const Deadline read_deadline = submission.deadline - kWriteTimeout / 4;
+  if (Clock::now() >= read_deadline) {
+    return call.send_error(429, "overloaded",
+                           "keep_unchanged: nothing was changed, because the images could not be "
+                           "compared between other writes in time");
+  }
+  auto submit = [submission](Result<pb::Write> write) {
+    if (write.ok()) return submit_write(submission, *std::move(write));
+    submission.call.send_error(503, "incomplete_coverage",
+                               "keep_unchanged: nothing was changed, because the stored images "
+                               "could not be read: " +
+                                   get_message(write.status()));
+  };
+  keep_unchanged_images(call, std::move(replacement), min_position, read_deadline,
+                        std::move(submit));
+}
+
+bool is_versioned_deletion(const pb::Write& write) {
+  return !write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants());
+}
+
+// Returns false if `response` is the result of `write`.
+bool continue_write(const Submission& submission, const pb::Write& write,
+                    const pb::AppendResponse& response) {
+  if (is_versioned_deletion(write)) return continue_deletion(submission, write, response);
+  if (response.outcome() == pb::APPEND_OUTCOME_SCHEMA_OUTDATED) {
+    encode_request_again(submission, response.last_position());
+  } else if (response.outcome() == pb::APPEND_OUTCOME_IMAGES_CHANGED) {
+    submit_with_kept_images(submission, write, response.last_position());
+  } else if (response.outcome() == pb::APPEND_OUTCOME_STALE_TAGS) {
+    pb::Write next = write;
+    record::remove_stale_values(response.stale_indexes(), next);
+    submit_write(submission, std::move(next));
+  } else {
+    return false;
+  }
+  return true;
+}
+
 void submit_write(const Submission& submission, pb::Write write) {
   WriteSummary summary = summarize_write(write);
-  std::optional<pb::Write> deletion;
-  if (!write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants()))
-    deletion = write;
+  std::optional<pb::Write> copy;  // Of a write that may need another append.
+  if (is_versioned_deletion(write) || write.upload_images().has_kept_images() ||
+      !write.new_tags().empty()) {
+    copy = write;
+  }
   submission.call.worker->appends.append(
       std::move(write), make_append_options(submission),
       [submission, summary = std::move(summary),
-       deletion = std::move(deletion)](const Result<pb::AppendResponse>& response) {
-        if (deletion && response.ok() && continue_deletion(submission, *deletion, *response))
-          return;
-        if (response.ok() && response->outcome() == pb::APPEND_OUTCOME_SCHEMA_OUTDATED)
-          return encode_request_again(submission, response->last_position());
+       copy = std::move(copy)](const Result<pb::AppendResponse>& response) {
+        if (copy && response.ok() && continue_write(submission, *copy, *response)) return;
         send_append_result(submission.call, summary, response);
       });
 }
@@ -234,7 +279,10 @@ void append_write(const Call& call,
   if (attributes != nullptr) *write.mutable_new_tags() = attributes->get_new_tags();
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
-  submit_write({call, request_fingerprint, *deadline}, std::move(write));
+  const Submission submission{call, request_fingerprint, *deadline};
+  if (!write.upload_images().has_kept_images()) return submit_write(submission, std::move(write));
+  if (call.check_feature("keep_unchanged", manifest::kAttributeLevel))
+    submit_with_kept_images(submission, std::move(write), /*min_position=*/0);
 }
 
 void append_id_list(const Call& call, std::string_view field_name,

@@ -172,10 +172,12 @@ void read_product_replacement(const JsonValue& body, ProductId product_id,
   pb::ImageUpload& upload = *write.mutable_upload_images();
   pb::AttributeValues values;
   MerchantId merchant_id = 0;
+  bool keeps_unchanged = false;
   body.read_object({
       {"merchant_id", kRequired, [&](auto& value) { merchant_id = value.read_id(); }},
       {"images", kRequired, [&](auto& items) { read_product_images(items, upload); }},
       {"attributes", kOptional, make_attribute_reader(attributes, values)},
+      {"keep_unchanged", kOptional, [&](auto& value) { keeps_unchanged = value.read_bool(); }},
       {"model", kOptional, check_model_name},
       {"version", kOptional, make_version_reader(write)},
   });
@@ -183,6 +185,10 @@ void read_product_replacement(const JsonValue& body, ProductId product_id,
   upload.mutable_product_ids()->Resize(upload.image_ids_size(), product_id);
   upload.mutable_merchant_ids()->Resize(upload.image_ids_size(), merchant_id);
   upload.set_replaces_product(true);
+  if (keeps_unchanged) {
+    upload.mutable_kept_images()->set_attribute_mask(
+        attributes.get_schema().get_product_attribute_mask());
+  }
   while (!values.values().empty() && upload.attributes_size() < upload.image_ids_size())
     *upload.add_attributes() = values;
 }

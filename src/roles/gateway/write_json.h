@@ -9,7 +9,8 @@ namespace kestrel::gateway {
 
 void read_image_upload(const http::JsonValue& body, AttributeReader& attributes,
                        pb::ImageUpload& upload);
-// A replacement without images becomes a delete of the product.
+// A replacement without images becomes a delete of the product. With keep_unchanged, it has
+// pb::KeptImages for keep_unchanged_images() to complete.
 void read_product_replacement(const http::JsonValue& body, ProductId product_id,
                               AttributeReader& attributes, pb::Write& write);
 void read_attribute_changes(const http::JsonValue& body, pb::AttributeTarget target,

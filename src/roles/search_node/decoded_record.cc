@@ -3,12 +3,19 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cluster/record/decoding.h"
+#include "cluster/record/kept_images.h"
 
 namespace kestrel::search_node {
 namespace {
 
 // A merchant can own a large share of every segment.
 constexpr std::size_t kWorkPerMerchant = 100'000;
+
+std::span<const std::uint64_t> find_kept_ids(const pb::Write& write, RowChange change,
+                                             std::uint64_t id) {
+  if (change == RowChange::kMaskProduct) return record::list_kept_images(write.upload_images());
+  return record::find_kept_products(write.kept_products(), id);
+}
 
 }  // namespace
 
@@ -25,9 +32,8 @@ DecodedRecord::DecodedRecord(const pb::Record& record)
     std::size_t begin = 0;
     for (std::size_t end = 0; end <= ids.size(); ++end) {
       const bool has_effect = end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second);
-      const auto kept_ids =
-          has_effect ? record::find_kept_products(record_.write().kept_products(), ids[end])
-                     : std::span<const ProductId>();
+      const auto kept_ids = has_effect ? find_kept_ids(record_.write(), change, ids[end])
+                                       : std::span<const std::uint64_t>();
       if (has_effect && kept_ids.empty()) continue;
       if (end > begin) {
         runs_.push_back({change, ids.subspan(begin, end - begin), get_first_position() + begin});
@@ -44,6 +50,7 @@ std::size_t DecodedRecord::estimate_work() const {
   std::size_t work = attribute_changes_.size();
   for (const index::RowChangeRun& run : runs_) {
     work += run.ids.size() * (run.change == RowChange::kMaskMerchant ? kWorkPerMerchant : 1);
+    if (run.change == RowChange::kMaskProduct) work += run.kept_ids.size();
   }
   return work;
 }
@@ -54,8 +61,7 @@ void DecodedRecord::append_runs(LogPosition after_position,
     const LogPosition first_position = std::max(run.first_position, after_position + 1);
     const std::size_t skipped_count = first_position - run.first_position;
     if (skipped_count >= run.ids.size()) continue;
-    runs.push_back(
-        {run.change, run.ids.subspan(skipped_count), first_position, run.kept_product_ids});
+    runs.push_back({run.change, run.ids.subspan(skipped_count), first_position, run.kept_ids});
   }
 }
 

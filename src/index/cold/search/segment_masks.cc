@@ -71,20 +71,21 @@ SegmentMasks::SegmentMasks(const SegmentFile& file)
 }
 
 bool SegmentMasks::applies_to_owners(const index::RowChangeRun& run) const {
-  return run.change != RowChange::kMaskImage && run.kept_product_ids.empty() &&
+  return run.change != RowChange::kMaskImage && run.kept_ids.empty() &&
          (!is_mask(run.change) || follows_every_row(run.first_position));
 }
 
 Result<std::vector<std::uint32_t>> SegmentMasks::find_kept_rows(
     const index::RowChangeRun& run) const {
-  const LookupTable products = file_.get_lookup_table(kByProduct);
+  const LookupTable table =
+      file_.get_lookup_table(run.change == RowChange::kMaskMerchant ? kByProduct : kByImage);
   std::vector<KeyRange> ranges;
-  for (const ProductId id : run.kept_product_ids) {
-    if (products.may_contain(id)) ranges.push_back({id, id});
+  for (const std::uint64_t id : run.kept_ids) {
+    if (table.may_contain(id)) ranges.push_back({id, id});
   }
   std::vector<std::uint32_t> row_indexes;
   if (ranges.empty()) return row_indexes;
-  ASSIGN_OR_RETURN(const std::vector<LookupEntry> entries, products.find_entries(ranges));
+  ASSIGN_OR_RETURN(const std::vector<LookupEntry> entries, table.find_entries(ranges));
   for (const LookupEntry& entry : entries) row_indexes.push_back(entry.row_index);
   std::ranges::sort(row_indexes);
   return row_indexes;
@@ -121,7 +122,7 @@ Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> batch) {
   std::vector<std::vector<std::uint32_t>> kept_rows;  // By run.
   for (index::RowChangeRun& run : runs) {
     ASSIGN_OR_RETURN(kept_rows.emplace_back(), find_kept_rows(run));
-    if (kept_rows.back().empty()) run.kept_product_ids = {};
+    if (kept_rows.back().empty()) run.kept_ids = {};
   }
   std::array<Matches, kLookupKindCount> matches;
   for (const LookupKind kind : {kByImage, kByProduct, kByMerchant}) {

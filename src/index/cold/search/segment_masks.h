@@ -19,8 +19,8 @@ class SegmentMasks {
   // Borrows `file`. Starts with the listing state of the build.
   explicit SegmentMasks(const SegmentFile& file);
 
-  // Reads each lookup table at most once, and that of products again for each run with kept
-  // products. Changes nothing if a read fails.
+  // Reads each lookup table at most once, and one more for each run with kept_ids.
+  // Changes nothing if a read fails.
   Status apply_batch(std::span<const index::RowChangeRun> batch);
   void expire_history(LogPosition position);
 

@@ -42,6 +42,8 @@ struct ReadSpec {
   std::optional<Tier> measured_tier = std::nullopt;
   // If set, a lookup treats an image as absent for which it returns true at the read position.
   std::function<bool(const Image&, LogPosition)> is_hidden = nullptr;
+  // A lookup that finds nothing asks no partition that id_directory excludes.
+  bool reads_only_candidates = false;
 };
 
 struct Image {

@@ -66,7 +66,7 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   const auto is_covered = [](const TierRead* tier) {
     return tier->get_outcome().status == RangeStatus::kCovered;
   };
-  if (spec_.request.has_lookup() && hits_.images.empty() &&
+  if (spec_.request.has_lookup() && hits_.images.empty() && !spec_.reads_only_candidates &&
       std::ranges::all_of(active_tiers_, is_covered)) {
     for (TierRead* tier : active_tiers_) tier->add_remaining_partitions(now);
   }

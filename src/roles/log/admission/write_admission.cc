@@ -2,6 +2,7 @@
 
 #include "cluster/manifest/admission.h"
 #include "cluster/manifest/feature_level.h"
+#include "cluster/record/kept_images.h"
 
 namespace kestrel::log {
 namespace {
@@ -29,6 +30,8 @@ Rejection check_categories(const pb::ImageUpload& upload) {
 
 Rejection check_replacement(const pb::ImageUpload& upload) {
   const auto& product_ids = upload.product_ids();
+  if (const Status status = record::check_kept_images(upload); !status.ok())
+    return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
   if (!upload.replaces_product()) return std::nullopt;
   if (!product_ids.empty() && std::ranges::count(product_ids, product_ids[0]) == product_ids.size())
     return std::nullopt;

@@ -1,5 +1,6 @@
 #include "roles/log/state/attribute_writes.h"
 
+#include "cluster/record/versions.h"
 #include "roles/log/state/log_state_machine.h"
 
 namespace kestrel::log {
@@ -50,13 +51,26 @@ std::vector<std::uint32_t> find_stale_changes(
     if (!change.has_version()) continue;
     const auto [highest, is_new] = versions.try_emplace(change.id());
     if (is_new) highest->second = find_stored_version(change.id());
-    if (change.version() > highest->second) {
+    if (change.version() > highest->second && !change.is_stale()) {
       highest->second = change.version();
     } else {
       indexes.push_back(index);
     }
   }
   return indexes;
+}
+
+std::optional<pb::AppendResponse> check_stale_tags(const pb::Write& write,
+                                                   std::span<const std::uint32_t> stale_indexes) {
+  const auto is_marked = [&](std::uint32_t index) {
+    return record::find_attribute_changes(write)->changes(static_cast<int>(index)).is_stale();
+  };
+  if (write.new_tags().empty() || std::ranges::all_of(stale_indexes, is_marked))
+    return std::nullopt;
+  pb::AppendResponse rejection =
+      make_rejection(pb::APPEND_OUTCOME_STALE_TAGS, "a stale change may have a new tag");
+  rejection.mutable_stale_indexes()->Assign(stale_indexes.begin(), stale_indexes.end());
+  return rejection;
 }
 
 }  // namespace kestrel::log

@@ -12,9 +12,13 @@ std::optional<pb::AppendResponse> check_attributes(const log_client::LogState& s
                                                    const pb::Write& write);
 
 // Returns the ascending indexes of the changes whose version is not above the stored one, or above
-// that of an earlier change.
+// that of an earlier change, and of those with is_stale.
 std::vector<std::uint32_t> find_stale_changes(
     const pb::AttributeChanges& changes,
     absl::FunctionRef<std::optional<std::uint64_t>(std::uint64_t id)> find_stored_version);
+
+// Returns a rejection if a new tag may belong only to stale changes, and must not join the schema.
+std::optional<pb::AppendResponse> check_stale_tags(const pb::Write& write,
+                                                   std::span<const std::uint32_t> stale_indexes);
 
 }  // namespace kestrel::log

@@ -6,10 +6,12 @@
 #include "cluster/log_client/staged_copy.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/record/kept_images.h"
 #include "cluster/record/merchant_scan.h"
 #include "cluster/record/row_overrides.h"
 #include "cluster/record/versions.h"
 #include "roles/log/state/attribute_writes.h"
+#include "roles/log/state/kept_image_check.h"
 #include "roles/log/state/level_3_rules.h"
 
 namespace kestrel::log {
@@ -100,7 +102,9 @@ class ProductSetLoader {
 
 std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
                                                      const pb::ImageUpload& upload) {
-  if (state.uploaded_image_count + upload.image_ids_size() <= state.manifest->upload_limit())
+  const std::size_t image_count = record::list_added_images(upload).size();
+  if (image_count == 0 ||
+      state.uploaded_image_count + image_count <= state.manifest->upload_limit())
     return std::nullopt;
   return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
                         "the hot tier is full until a handoff completes");
@@ -203,6 +207,8 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
   pb::Write& write = *command.mutable_write();
   if (write.has_scan_page()) return apply_scan_page(std::move(write), time_ms);
   if (auto rejection = check_attributes(state_, write)) return *rejection;
+  if (const Status status = record::check_kept_images(write.upload_images()); !status.ok())
+    return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
   pb::AppendResponse response;
   if (!write.versions().empty()) {
     response = apply_versioned_write(std::move(write), time_ms);
@@ -272,6 +278,7 @@ pb::AppendResponse LogStateMachine::apply_attribute_changes(pb::Write write, Tim
       changes, [&](std::uint64_t id) { return find_attribute_version(write, id); });
   if (std::ssize(stale_indexes) == changes.changes_size())
     return make_stale_acceptance(state_.position);
+  if (auto rejection = check_stale_tags(write, stale_indexes)) return *rejection;
   record::remove_stale_items(stale_indexes, write);
   // Such a change is stale if the import commits, and must apply if it does not.
   const auto precedes_import = [&](const pb::AttributeChange& change) {
@@ -351,6 +358,8 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
                             fmt::format("merchant_id={} already has a mode", change.merchant_id()));
     }
   } else if (write.has_upload_images()) {
+    if (auto rejection = check_kept_images(state_, overrides_, write.upload_images()))
+      return *rejection;
     if (auto rejection = check_upload(write.upload_images())) return *rejection;
   }
   if (has_imported_rows && !overrides_.are_rows_current(write)) {

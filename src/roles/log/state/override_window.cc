@@ -1,5 +1,7 @@
 #include "roles/log/state/override_window.h"
 
+#include "cluster/record/decoding.h"
+#include "cluster/record/kept_images.h"
 #include "cluster/record/row_overrides.h"
 
 namespace kestrel::log {
@@ -146,6 +148,34 @@ bool OverrideWindow::are_versions_current(const pb::Write& write) const {
                                         : overrides.change_merchant_attributes(),
                                     attribute_versions));
          });
+}
+
+bool OverrideWindow::are_kept_images_current(const pb::ImageUpload& upload) const {
+  const LogPosition position = upload.kept_images().checked_position();
+  if (position < after_position_) return false;
+  const std::span<const ImageId> kept_ids = record::list_kept_images(upload);
+  const std::span<const ImageId> added_span = record::list_added_images(upload);
+  const absl::flat_hash_set<ImageId> added_ids(added_span.begin(), added_span.end());
+  const auto is_conflict = [&](const pb::Write& write, RowChange change, std::uint64_t id) {
+    if (change == RowChange::kMaskImage) {
+      return std::ranges::binary_search(kept_ids, id) ||
+             (write.has_upload_images() && added_ids.contains(id));
+    }
+    if (change == RowChange::kMaskProduct) {
+      return id == upload.product_ids(0) &&
+             !std::ranges::includes(record::list_kept_images(write.upload_images()), kept_ids);
+    }
+    return change == RowChange::kMaskMerchant && id == upload.merchant_ids(0) && !kept_ids.empty();
+  };
+  for (auto record = records_.rbegin();
+       record != records_.rend() && (*record)->last_position() > position; ++record) {
+    const pb::Write& write = (*record)->write();
+    for (const auto& [change, ids] : record::list_row_changes(write)) {
+      if (std::ranges::any_of(ids, std::bind_front(is_conflict, std::cref(write), change)))
+        return false;
+    }
+  }
+  return true;
 }
 
 SnapshotPart OverrideWindow::capture_snapshot() const {

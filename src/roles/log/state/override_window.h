@@ -11,8 +11,8 @@
 namespace kestrel::log {
 
 // The latest writes that can override imported items, within a fixed size. An importer checks its
-// items against the log up to some position, and this decides about the records after it.
-// Deterministic. Not thread-safe.
+// items against the log up to some position, and this decides about the records after it. So it
+// does for a replacement that keeps images. Deterministic. Not thread-safe.
 class OverrideWindow {
  public:
   // Command outcomes depend on this. It holds about 20 s of an evening peak's writes.
@@ -32,6 +32,8 @@ class OverrideWindow {
   // would have superseded it in whole or in part, or changes attributes with a lower version. The
   // write must pass record::is_valid_imported_write.
   bool are_versions_current(const pb::Write& write) const;
+  // Whether no write after KeptImages.checked_position can have changed which images are kept.
+  bool are_kept_images_current(const pb::ImageUpload& upload) const;
   SnapshotPart capture_snapshot() const;
 
  private:

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "cluster/archive/record_history.h"
 #include "cluster/record/import_overrides.h"
+#include "cluster/record/kept_images.h"
 #include "cluster/record/merchant_scan.h"
 #include "cluster/record/versions.h"
 
@@ -91,7 +92,7 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
   record.set_last_position(previous.position + count_positions(write));
   record.set_time_ms(std::max(previous.time_ms, entry_time_ms));
   record.set_uploaded_image_count(previous.uploaded_image_count +
-                                  write.upload_images().image_ids_size());
+                                  record::list_added_images(write.upload_images()).size());
   write.clear_product_owners();
   *record.mutable_write() = std::move(write);
   return record;
