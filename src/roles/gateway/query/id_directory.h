@@ -22,6 +22,7 @@ class IdDirectory {
     PartitionId partition_id;
     SegmentId segment_id = 0;  // Cold only.
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): reports the 0 in the generated comparison.
     auto operator<=>(const Source&) const = default;
   };
   // A manifest and the position of a record at which it is current.
