@@ -111,7 +111,7 @@ class MerchantState:
                 images[item["image_id"]] = Image(
                     item["product_id"],
                     item["vector"],
-                    position,
+                    item.get("kept_position", position),
                     item.get("category_id", 0),
                     version,
                     attribute_model.apply_change(
@@ -174,6 +174,7 @@ class Write:
     # For an upload: the product whose other images it deletes in the same step.
     replaced_product_id: int | None = None
     versions: list[int] = field(default_factory=list)  # One for each ID, or one for a PUT.
+    keeps_unchanged: bool = False
 
     @property
     def first_position(self) -> int:
@@ -187,6 +188,15 @@ class Write:
         if self.path == attribute_model.PRODUCT_ATTRIBUTES_PATH:
             return get_owner_id(item["product_id"])
         return int(item.get("merchant_id") or self.path.split("/")[3])
+
+    def mark_kept_images(self, state: MerchantState) -> None:
+        """The unchanged images get their stored positions, and follow the others."""
+        for item in self.items:
+            image = state.images.get(item["image_id"])
+            fields = (item["product_id"], item["vector"], item.get("category_id", 0))
+            if image and (image.product_id, image.vector, image.category_id) == fields:
+                item["kept_position"] = image.position
+        self.items.sort(key=lambda item: ("kept_position" in item, item["image_id"]))
 
     def list_states(self, state: MerchantState) -> list[tuple[int, MerchantState]]:
         """Return the positions and states that follow `state`.
@@ -233,6 +243,8 @@ class MerchantTimeline:
             if not write.items:
                 write.path, write.items = DELETE_PRODUCTS_PATH, [write.replaced_product_id]
                 write.replaced_product_id = None
+        if write.keeps_unchanged and write.replaced_product_id is not None:
+            write.mark_kept_images(self.states[-1])
         self.writes.append(write)
         for position, state in write.list_states(self.states[-1]):
             self._append_state(position, state, write.invoked_at)

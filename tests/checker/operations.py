@@ -6,6 +6,7 @@ another partition, and none is near another client's data.
 """
 
 import random
+import threading
 import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -39,6 +40,11 @@ class Merchant:
     version_count: int = 0
     # Includes the vectors of replaced and deleted images, which searches must no longer find.
     vectors: list[list[float]] = field(default_factory=lambda: [make_vector(0)])
+    # The last version of each image that a client has drawn, with its product.
+    images: dict[int, Json] = field(default_factory=dict)
+    # A late deletion removes images at unknown positions, so nobody could tell which ones a
+    # concurrent replacement must keep.
+    deletion_lock: threading.Lock = field(default_factory=threading.Lock)
 
 
 class RequestGenerator:
@@ -64,6 +70,7 @@ class RequestGenerator:
         images = [image | {"category_id": self.random.choice(CATEGORY_IDS)} for image in images]
         images = [image | self._draw_attributes() for image in images]
         merchant.vectors += [image["vector"] for image in images]
+        merchant.images |= {image["image_id"]: image for image in images}
         return Request("POST", "/v1/images", {"images": images})
 
     def make_replacement(self, merchant: Merchant) -> Request:
@@ -76,6 +83,22 @@ class RequestGenerator:
         ]
         body = {"merchant_id": merchant.id, "images": images if self.random.random() < 0.9 else []}
         return Request("PUT", self._choose_product_path(merchant), body | self._draw_attributes())
+
+    def make_kept_replacement(self, merchant: Merchant) -> Request:
+        """Most images are as a client last sent them, and some are new or have another category."""
+        product_id = merchant.id + self.random.randrange(PRODUCTS_PER_MERCHANT)
+        self.make_upload(merchant, self._sample_ids(merchant, IMAGES_PER_MERCHANT, 1))
+        images = []
+        for image_id, image in merchant.images.copy().items():
+            if self.random.random() < (0.9 if image["product_id"] == product_id else 0.03):
+                category_id = self.random.choice([image["category_id"]] * 20 + [*CATEGORY_IDS])
+                item = {"image_id": image_id, "vector": image["vector"], "category_id": category_id}
+                merchant.images[image_id] = item | {"product_id": product_id}
+                images.append(item)
+        body = {"merchant_id": merchant.id, "images": images, "keep_unchanged": True}
+        if self.random.random() < 0.3:
+            body["version"] = self._draw_version(merchant)
+        return Request("PUT", f"/v1/products/{product_id}/images", body | self._draw_attributes())
 
     def make_write(self, merchant: Merchant) -> Request:
         if self._uses_attributes and self.random.random() < 0.4:

@@ -15,6 +15,7 @@ from tests.checker.test_check import (
     find_violations,
     make_coverage,
     make_exchange,
+    make_lookup,
     make_search,
     make_write,
 )
@@ -87,3 +88,15 @@ def test_versions_order_changes_and_replacements():
     writes = [*CHANGES, make_replacement(14)]
     assert not find_violations(*writes, make_price_change(5, 5, 80, 13, [IMAGE_ID]))
     assert find_violations(*writes, make_price_change(5, 6, 80, 13)) == {Violation.LOST_WRITE}
+
+
+@pytest.mark.parametrize(("category_id", "expected_position"), [(0, 2), (1, 3)])
+def test_only_an_unchanged_image_keeps_its_position(category_id, expected_position):
+    image = {"image_id": IMAGE_ID, "vector": IMAGE["vector"], "category_id": category_id}
+    body = {"merchant_id": MERCHANT_ID, "images": [image], "keep_unchanged": True}
+    replacement = make_write(2, 3, PRODUCT_PATH, body | {"attributes": {"price": 5}})
+    for position in (2, 3):
+        fields = {"log_position": position, "category_id": category_id}
+        lookup = edit_response(make_lookup(20, 200), attributes={"price": 5}, **fields)
+        assert (not find_violations(replacement, lookup)) == (position == expected_position)
+        assert find_violations(replacement, edit_response(lookup, attributes={}))

@@ -24,6 +24,7 @@ READERS_PER_GATEWAY = 6
 MIN_MERCHANT_COUNT = 20
 PROBES_PER_SECOND = 5
 VERSIONED_DELETIONS_PER_SECOND = 2
+KEPT_REPLACEMENTS_PER_SECOND = 20
 PROBE_IMAGES_PER_MERCHANT = 50
 PROBE_TIMEOUT_S = 10
 # Longer than the pauses that tests inject, so that a resumed gateway's answers are recorded.
@@ -83,6 +84,8 @@ class Workload:
             self._start_task(self._run_reader, next(generators), gateway)
         if self._sends_late_deletions:
             self._start_task(self._run_deleter, next(generators))
+        if self._uses_attributes:  # Both need the same feature level.
+            self._start_task(self._run_kept_replacements, next(generators))
         return self
 
     def __exit__(self, exception_type: object, *exception: object) -> None:
@@ -188,8 +191,18 @@ class Workload:
             if candidates := [merchant for merchant in self.merchants if not merchant.is_probe]:
                 merchant = generator.random.choice(candidates)
                 self._recent_merchants.append(merchant)
-                for request in generator.make_deletion_events(merchant):
-                    self.send_write(merchant, request, uuid.uuid4().hex, "deletion")
+                with merchant.deletion_lock:
+                    for request in generator.make_deletion_events(merchant):
+                        self.send_write(merchant, request, uuid.uuid4().hex, "deletion")
+
+    def _run_kept_replacements(self, generator: RequestGenerator) -> None:
+        """These wait for the search nodes too. Recent merchants have concurrent writes."""
+        for _ in self._iterate_schedule(generator, 1 / KEPT_REPLACEMENTS_PER_SECOND):
+            if candidates := [each for each in self._recent_merchants.copy() if not each.is_probe]:
+                merchant = generator.random.choice(candidates)
+                with merchant.deletion_lock:
+                    request = generator.make_kept_replacement(merchant)
+                    self.send_write(merchant, request, uuid.uuid4().hex)
 
     def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
         for _ in self._iterate_schedule(generator, self._read_interval_s):

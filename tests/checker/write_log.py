@@ -37,7 +37,12 @@ def parse_write(exchange: Exchange) -> Write:
     images = [image | owner for image in body["images"]]
     versions = [body["version"]] if "version" in body else []
     return Write(
-        "/v1/images", images, exchange.sent_at, replaced_product_id=product_id, versions=versions
+        "/v1/images",
+        images,
+        exchange.sent_at,
+        replaced_product_id=product_id,
+        versions=versions,
+        keeps_unchanged=body.get("keep_unchanged", False),
     )
 
 
@@ -146,16 +151,20 @@ class WriteLog:
                 late_positions.add(deletion.last_position)
         report.counts["late_deletions"] = len(late_positions)
         live_writes = [write for write in acknowledged if write is not commit]
-        # A late deletion waits for the search nodes, and a bound on writes is one on the log.
+        # A late deletion or keep_unchanged waits for the search nodes, but the bound is the log's.
         report.write_latencies_s += [
             write.acknowledged_at - write.invoked_at
             for write in live_writes
-            if write.path != DELETE_MERCHANTS_PATH or write.last_position not in late_positions
+            if not write.keeps_unchanged
+            and (write.path != DELETE_MERCHANTS_PATH or write.last_position not in late_positions)
         ]
         report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
         replacements = [write for write in acknowledged if write.replaced_product_id is not None]
         report.counts["replacements"] = len(replacements)
+        report.counts["kept_images"] = sum(
+            "kept_position" in item for write in replacements for item in write.items
+        )
         # The positions that neither a read nor the watermark may have.
         self.inner_positions = {
             position

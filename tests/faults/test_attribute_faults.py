@@ -1,4 +1,4 @@
-"""Attributes and filters in the history checker, while rows move and nodes restart."""
+"""Attributes, filters and kept images in the history checker, while rows move and nodes restart."""
 
 import math
 
@@ -24,3 +24,4 @@ def test_filters_hold_through_handoffs_rebuilds_splits_and_restarts(start_cluste
         run.wait_for_writes(200)
     assert run.report.handoff_count >= 2
     assert run.report.counts["filtered_hits"] > 0
+    assert run.report.counts["kept_images"] > 0

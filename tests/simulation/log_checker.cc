@@ -146,6 +146,8 @@ void LogChecker::check_response(raft::Index index, const std::string& response,
   if (!command.ParseFromString(applied_entries_[index - 1].command)) return;
   parsed_response.ParseFromString(response);
   deletion_checker_.check_entry(command, parsed_response, new_records_, counters);
+  if (catalog_checker_)
+    catalog_checker_->check_entry(command, parsed_response, new_records_, counters);
   version_checker_.check_entry(command, parsed_response, std::exchange(new_records_, {}), counters);
 }
 

@@ -6,6 +6,7 @@
 #include "cluster/proto/record.pb.h"
 #include "roles/log/raft/consensus.h"
 #include "roles/log/replica/state_machine.h"
+#include "simulation/catalog_writes.h"
 #include "simulation/late_deletions.h"
 #include "simulation/simulated_file_system.h"
 #include "simulation/versioned_writes.h"
@@ -40,6 +41,8 @@ class LogChecker {
   void check_retention(LogPosition archived_position, const DiskLookup& find_disk) const;
 
   const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
+  // Call it before the first entry.
+  CatalogChecker& add_catalog_checker() { return catalog_checker_.emplace(); }
   // The highest commit index that any replica has had.
   raft::Index get_commit_index() const { return commits_.size(); }
   // The highest term that has had a leader.
@@ -69,6 +72,7 @@ class LogChecker {
   std::vector<pb::Record> new_records_;  // Since the last of responses_.
   VersionChecker version_checker_;
   DeletionChecker deletion_checker_;
+  std::optional<CatalogChecker> catalog_checker_;
 };
 
 }  // namespace kestrel::simulation

@@ -50,6 +50,12 @@ class LogSimulation {
     deletion_client_.emplace(scheduler_, log_.get_checker().get_deletion_checker());
   }
 
+  void enable_catalog_writes() {
+    enable_late_deletions();
+    catalog_client_.emplace(scheduler_, log_.get_checker().add_catalog_checker(),
+                            *deletion_client_);
+  }
+
   Counters run_simulation() {
     check_property(ownership::issue_log_permit(*context_.store).ok(), "cannot issue a permit");
     if (!deletion_client_ && scheduler_.draw_percent(25)) write_backup();
@@ -76,6 +82,7 @@ class LogSimulation {
   }
 
   pb::Write draw_client_write() {
+    if (catalog_client_) return catalog_client_->draw_write();
     if (deletion_client_) return deletion_client_->draw_write();
     const bool is_versioned = has_versioned_writes_ && scheduler_.draw_percent(50);
     return is_versioned ? draw_versioned_write(scheduler_) : draw_write();
@@ -298,6 +305,7 @@ class LogSimulation {
   SimulatedLog log_;
   LogFaultInjector faults_;
   std::optional<DeletionClient> deletion_client_;
+  std::optional<CatalogClient> catalog_client_;
   config::ClusterContext context_;
   std::vector<pb::Record> backup_records_;
   bool is_sending_ = true;
@@ -322,6 +330,12 @@ Counters simulate_replacement(std::uint64_t seed) {
 Counters simulate_deletion(std::uint64_t seed) {
   LogSimulation simulation(seed, Resizing::kNone);
   simulation.enable_late_deletions();
+  return simulation.run_simulation();
+}
+
+Counters simulate_catalog(std::uint64_t seed) {
+  LogSimulation simulation(seed, Resizing::kNone);
+  simulation.enable_catalog_writes();
   return simulation.run_simulation();
 }
 

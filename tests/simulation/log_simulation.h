@@ -13,5 +13,7 @@ Counters simulate_membership(std::uint64_t seed);
 Counters simulate_replacement(std::uint64_t seed);
 // simulate_log with an empty log, whose writes are late deletions of merchants and uploads.
 Counters simulate_deletion(std::uint64_t seed);
+// The same, with changes of attributes and replacements that keep images.
+Counters simulate_catalog(std::uint64_t seed);
 
 }  // namespace kestrel::simulation

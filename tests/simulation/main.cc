@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
       {"membership", simulate_membership},
       {"replacement", simulate_replacement},
       {"deletion", simulate_deletion},
+      {"catalog", simulate_catalog},
       {"cluster", simulate_cluster},
       {"site", simulate_site}};
   std::string name;

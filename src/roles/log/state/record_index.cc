@@ -174,7 +174,7 @@ Result<std::vector<pb::Record>> derive_last_records(
                       last_image_count};
   for (const pb::Record& record : derive_first_records(block, entries)) {
     cursor.position -= record.last_position() + 1 - record.first_position();
-    cursor.uploaded_image_count -= record.write().upload_images().image_ids_size();
+    cursor.uploaded_image_count -= record::list_added_images(record.write().upload_images()).size();
   }
   std::vector<pb::Record> records = convert_entries(block, entries, cursor);
   if (!records.empty() && records.back().time_ms() == block.last_time_ms()) return records;
