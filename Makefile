@@ -123,7 +123,7 @@ test-python-timed: build test-tools
 test-simulation: test-seeds test-mutants
 
 test-seeds: build-all
-	$(STAGE) sh -ec 'for simulation in log membership replacement deletion catalog cluster; do \
+	$(STAGE) sh -ec 'for simulation in log membership replacement deletion catalog erasure cluster; do \
 	    build/release/bin/simulate $$simulation --seeds $(SEED_COUNT); done; \
 	    build/release/bin/simulate site --seeds $$(($(SEED_COUNT) / 4))'
 

@@ -113,8 +113,9 @@ void LogChecker::check_applied_entry(const replica::CommittedEntry& entry,
                                      TimeMs true_wall_time_ms) {
   if (entry.index <= applied_entries_.size()) {
     const replica::CommittedEntry& expected = applied_entries_[entry.index - 1];
-    check_property(entry.command == expected.command && entry.time_ms == expected.time_ms,
-                   "replicas applied different entries: index={}", entry.index);
+    check_property(
+        matches_original(expected.command, entry.command) && entry.time_ms == expected.time_ms,
+        "replicas applied different entries: index={}", entry.index);
     return;
   }
   check_property(applied_entries_.empty() || entry.time_ms >= applied_entries_.back().time_ms,
@@ -145,6 +146,7 @@ void LogChecker::check_response(raft::Index index, const std::string& response,
   pb::AppendResponse parsed_response;
   if (!command.ParseFromString(applied_entries_[index - 1].command)) return;
   parsed_response.ParseFromString(response);
+  if (erasure_checker) return erasure_checker->add_entry(command, std::exchange(new_records_, {}));
   deletion_checker_.check_entry(command, parsed_response, new_records_, counters);
   if (catalog_checker_)
     catalog_checker_->check_entry(command, parsed_response, new_records_, counters);
@@ -155,10 +157,11 @@ void LogChecker::check_stored_records(const std::vector<pb::Record>& records,
                                       LogPosition after_position) const {
   check_property(!records.empty(), "a read returned no record: after_position={}", after_position);
   auto expected = records_.upper_bound(after_position);
-  for (const pb::Record& record : records) {
-    check_property(
-        expected != records_.end() && expected++->second.bytes == record.SerializeAsString(),
-        "a replica has a wrong record: position={}", record.first_position());
+  for (pb::Record record : records) {
+    record.clear_is_redacted();
+    check_property(expected != records_.end() &&
+                       matches_original(expected++->second.bytes, record.SerializeAsString()),
+                   "a replica has a wrong record: position={}", record.first_position());
   }
 }
 

@@ -7,6 +7,7 @@
 #include "roles/log/raft/consensus.h"
 #include "roles/log/replica/state_machine.h"
 #include "simulation/catalog_writes.h"
+#include "simulation/erasures.h"
 #include "simulation/late_deletions.h"
 #include "simulation/simulated_file_system.h"
 #include "simulation/versioned_writes.h"
@@ -49,7 +50,15 @@ class LogChecker {
   raft::Term get_leader_term() const { return leaders_.empty() ? 0 : leaders_.rbegin()->first; }
   LogPosition get_last_position() const { return records_.empty() ? 0 : records_.rbegin()->first; }
 
+  // If set, entries and records may be redacted, and it replaces the checks of versions.
+  std::optional<ErasureChecker> erasure_checker;
+
  private:
+  bool matches_original(std::string_view original, std::string_view actual) const {
+    return original == actual ||
+           (erasure_checker && erasure_checker->is_redaction(original, actual));
+  }
+
   struct Commit {
     raft::EntryId entry;
     // The term of the first replica that committed the entry.

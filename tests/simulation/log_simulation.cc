@@ -15,9 +15,11 @@ constexpr TimeMs kCommitTimeoutMs = 2000;
 
 enum class Resizing { kNone, kAnyRemovals, kReplacement };
 
-LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, Resizing resizing) {
+LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, Resizing resizing,
+                        bool has_erasures) {
   const bool is_resized = resizing != Resizing::kNone;
   LogOptions options = LogOptions::draw_small_sizes(scheduler);
+  options.writes_checkpoints = has_erasures;
   raft::Options& consensus = options.replica.consensus;
   consensus.max_message_bytes = scheduler.draw_option({1, 500, 20'000});
   consensus.max_in_flight_bytes = scheduler.draw_option({1000, 20'000});
@@ -31,16 +33,20 @@ LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, Resizing re
 
 class LogSimulation {
  public:
-  LogSimulation(std::uint64_t seed, Resizing resizing)
+  LogSimulation(std::uint64_t seed, Resizing resizing, bool has_erasures = false)
       : scheduler_(seed),
         has_versioned_writes_(has_versioned_writes(seed)),
-        has_long_silence_(resizing == Resizing::kNone && seed % 2 == 1 &&
+        has_long_silence_(resizing == Resizing::kNone && !has_erasures && seed % 2 == 1 &&
                           scheduler_.draw_percent(4)),
         log_(scheduler_, resizing != Resizing::kNone || seed % 2 == 0 ? 3 : 5, 2,
-             draw_options(scheduler_, has_long_silence_, resizing)),
+             draw_options(scheduler_, has_long_silence_, resizing, has_erasures)),
         faults_(scheduler_, log_, scheduler_.draw_option({100, 300, 1000})) {
     if (resizing != Resizing::kNone) faults_.begin_resizing();
     if (resizing == Resizing::kReplacement) faults_.plan_return_of_initial_replicas();
+    if (has_erasures) {
+      log_.get_checker().erasure_checker.emplace();
+      erasure_client_.emplace(scheduler_, log_);
+    }
     context_.cluster.cluster_id = kClusterId;
     context_.cluster.admin_key_sha256 = std::string(64, 'a');
     context_.store = std::make_shared<ownership::OwnedStore>(log_.store, kClusterId);
@@ -58,7 +64,7 @@ class LogSimulation {
 
   Counters run_simulation() {
     check_property(ownership::issue_log_permit(*context_.store).ok(), "cannot issue a permit");
-    if (!deletion_client_ && scheduler_.draw_percent(25)) write_backup();
+    if (!deletion_client_ && !erasure_client_ && scheduler_.draw_percent(25)) write_backup();
     scheduler_.repeat_task(has_long_silence_ ? 400 : scheduler_.draw_option({20, 100, 400}),
                            [this] { send_requests(); });
     scheduler_.repeat_task(200, [this] { read_random_records(); });
@@ -67,6 +73,7 @@ class LogSimulation {
 
     faults_.stop_faults();
     wait_for_recovery(-1);
+    if (erasure_client_) finish_erasures();
     count_membership_changes();
     if (scheduler_.draw_percent(20)) force_recovery();
     return scheduler_.counters;
@@ -81,9 +88,10 @@ class LogSimulation {
     return write;
   }
 
-  pb::Write draw_client_write() {
+  pb::Write draw_client_write(int leader) {
     if (catalog_client_) return catalog_client_->draw_write();
     if (deletion_client_) return deletion_client_->draw_write();
+    if (erasure_client_) return erasure_client_->draw_write(leader);
     const bool is_versioned = has_versioned_writes_ && scheduler_.draw_percent(50);
     return is_versioned ? draw_versioned_write(scheduler_) : draw_write();
   }
@@ -156,7 +164,7 @@ class LogSimulation {
         continue;
       }
       pb::LogCommand command;
-      *command.mutable_write() = draw_client_write();
+      *command.mutable_write() = draw_client_write(index);
       pb::AppendIdentity& identity = *command.mutable_identity();
       identity.set_request_id(fmt::format("{:016}", ++command_count_));
       identity.set_deadline_ms(INT64_MAX);
@@ -236,6 +244,20 @@ class LogSimulation {
     if (!backup_records_.empty()) log_.get_checker().check_stored_records(backup_records_, 0);
   }
 
+  void finish_erasures() {
+    constexpr TimeMs kErasureTimeoutMs = 90'000;
+    erasure_client_->stop_erasures();
+    is_sending_ = true;
+    const auto are_done = [this] {
+      const int leader = log_.find_leader();
+      return leader >= 0 && erasure_client_->are_erasures_done(leader);
+    };
+    scheduler_.run_until(are_done, kErasureTimeoutMs);
+    check_property(are_done(), "the erasures did not end within {} ms:{}{}", kErasureTimeoutMs,
+                   erasure_client_->describe_reports(), log_.describe_replicas());
+    wait_for_recovery(-1);
+  }
+
   // Returns false unless every member but `dead_index` serves every record.
   bool read_all_records(int dead_index) {
     for (const int index : list_members(log_.find_leader())) {
@@ -306,6 +328,7 @@ class LogSimulation {
   LogFaultInjector faults_;
   std::optional<DeletionClient> deletion_client_;
   std::optional<CatalogClient> catalog_client_;
+  std::optional<ErasureClient> erasure_client_;
   config::ClusterContext context_;
   std::vector<pb::Record> backup_records_;
   bool is_sending_ = true;
@@ -325,6 +348,10 @@ Counters simulate_membership(std::uint64_t seed) {
 
 Counters simulate_replacement(std::uint64_t seed) {
   return LogSimulation(seed, Resizing::kReplacement).run_simulation();
+}
+
+Counters simulate_erasure(std::uint64_t seed) {
+  return LogSimulation(seed, Resizing::kNone, /*has_erasures=*/true).run_simulation();
 }
 
 Counters simulate_deletion(std::uint64_t seed) {

@@ -15,5 +15,7 @@ Counters simulate_replacement(std::uint64_t seed);
 Counters simulate_deletion(std::uint64_t seed);
 // The same, with changes of attributes and replacements that keep images.
 Counters simulate_catalog(std::uint64_t seed);
+// Like simulate_log, with uploads, attributes and rules that erasures remove from the files.
+Counters simulate_erasure(std::uint64_t seed);
 
 }  // namespace kestrel::simulation

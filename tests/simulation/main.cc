@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
       {"replacement", simulate_replacement},
       {"deletion", simulate_deletion},
       {"catalog", simulate_catalog},
+      {"erasure", simulate_erasure},
       {"cluster", simulate_cluster},
       {"site", simulate_site}};
   std::string name;

@@ -98,7 +98,9 @@ ReplicaProcess::ReplicaProcess(SimulatedLog& log, int index, std::uint64_t id,
       checkpoint_writer_(
           log.get_options().settings, state_machine_,
           [this] { return state_machine_.capture_checkpoint(); }, driver_, log.store, tail_writer_,
-          /*part_bytes=*/2000) {}
+          /*part_bytes=*/2000),
+      store_redactor_(state_machine_, driver_, log.store, archive_, archiver_, checkpoint_writer_) {
+}
 
 Status ReplicaProcess::start_process() {
   ASSIGN_OR_RETURN(replica::LoadedState loaded, driver_.load_state());
@@ -236,6 +238,7 @@ Clock::time_point ReplicaProcess::get_time() const {
 void ReplicaProcess::run_archiver() {
   bool has_work = false;
   if (state_machine_.get_summary().is_open && !driver_.get_status().is_recovering) {
+    store_redactor_.run_step(get_time());
     has_work = archiver_.run_step(get_time()).value_or(false);
     check_property(
         archiver_.get_missing_position_count() == 0 && archiver_.get_damaged_chunk_count() == 0,

@@ -7,6 +7,7 @@
 #include "roles/log/archive/archiver.h"
 #include "roles/log/archive/checkpoint_writer.h"
 #include "roles/log/archive/commit_marker.h"
+#include "roles/log/archive/store_redactor.h"
 #include "roles/log/replica/driver.h"
 #include "simulation/scheduler.h"
 
@@ -33,6 +34,7 @@ class ReplicaProcess final : private replica::StateMachine {
   const log::Archiver& get_archiver() const { return archiver_; }
   const log::TailWriter& get_tail_writer() const { return tail_writer_; }
   const log::CheckpointWriter& get_checkpoint_writer() const { return checkpoint_writer_; }
+  const log::StoreRedactor& get_store_redactor() const { return store_redactor_; }
   replica::ReplicaStatus get_status() const { return driver_.get_status(); }
   LogPosition get_applied_position() const { return state_machine_.get_summary().state.position; }
   bool is_leader() const { return driver_.get_consensus() && driver_.get_consensus()->is_leader(); }
@@ -50,6 +52,7 @@ class ReplicaProcess final : private replica::StateMachine {
   TimeMs get_identifying_time_ms() const override {
     return state_machine_.get_identifying_time_ms();
   }
+  replica::Redaction get_redaction() const override { return state_machine_.get_redaction(); }
 
   void enqueue_task(replica::Thread thread, replica::Task task);
   void schedule_thread(replica::Thread thread);
@@ -81,6 +84,7 @@ class ReplicaProcess final : private replica::StateMachine {
   log::CommitMarkerUpdater marker_updater_;
   log::TailWriter tail_writer_;
   log::CheckpointWriter checkpoint_writer_;
+  log::StoreRedactor store_redactor_;
 };
 
 }  // namespace kestrel::simulation

@@ -36,6 +36,7 @@ Status SimulatedStore::put_object(const std::string& key, std::string_view bytes
     case PutFault::kLost:
       return {};
     case PutFault::kDelayed:
+      has_had_delayed_put_ = true;
       scheduler_.schedule_task(scheduler_.draw_between(1, 5000),
                                [this, key, object] { objects_[key] = object; });
       return absl::UnavailableError("the put timed out");

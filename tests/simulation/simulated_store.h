@@ -42,6 +42,10 @@ class SimulatedStore final : public store::ObjectStore {
   std::shared_ptr<SimulatedStore> copy_durable_objects(Scheduler& scheduler) const;
   bool is_last_object_corrupt(const std::string& prefix) const;
   bool has_had_faulty_put() const { return has_had_faulty_put_; }
+  bool has_had_delayed_put() const { return has_had_delayed_put_; }
+  void visit_objects(const std::function<void(const std::string&, std::string_view)>& visit) const {
+    for (const auto& [key, object] : objects_) visit(key, object.bytes);
+  }
 
   // If set, runs after each successful put or deletion.
   std::function<void(const std::string& key)> on_change;
@@ -69,6 +73,7 @@ class SimulatedStore final : public store::ObjectStore {
   Scheduler& scheduler_;
   std::map<std::string, Object> objects_;
   bool has_had_faulty_put_ = false;
+  bool has_had_delayed_put_ = false;
 };
 
 }  // namespace kestrel::simulation

@@ -19,7 +19,8 @@ inline pb::Write make_upload_write(ImageId first_image_id, std::size_t image_cou
     upload.add_image_ids(id);
     upload.add_product_ids(id);
     upload.add_merchant_ids(kTestMerchantId);
-    upload.mutable_vectors()->append(sizeof(HalfVector), static_cast<char>(id));
+    // A vector of zeros would be a redacted one.
+    upload.mutable_vectors()->append(sizeof(HalfVector), static_cast<char>(id % 256 ? id : 1));
   }
   return write;
 }

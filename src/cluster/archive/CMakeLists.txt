@@ -1,1 +1,1 @@
-kestrel_add_library(archive DEPENDS kestrel_manifest kestrel_proto_log_storage kestrel_store)
+kestrel_add_library(archive DEPENDS kestrel_manifest kestrel_proto_log_storage kestrel_record kestrel_store)

@@ -10,24 +10,13 @@
 #include "base/bytes.h"
 #include "cluster/archive/envelope.h"
 #include "cluster/archive/log_marker.h"
+#include "cluster/record/redaction.h"
 
 namespace kestrel::archive {
 namespace {
 
 constexpr std::string_view kChunkMagic = "KLCH";
 constexpr std::size_t kMaxCachedChunkCount = 8;
-
-std::optional<ChunkRange> parse_chunk_key(const std::string& key) {
-  const std::pair<std::string, std::string> bounds =
-      absl::StrSplit(key.substr(std::strlen(kChunkKeyPrefix)), '-');
-  ChunkRange range;
-  if (!absl::SimpleAtoi(bounds.first, &range.after_position) ||
-      !absl::SimpleAtoi(bounds.second, &range.last_position)) {
-    return std::nullopt;
-  }
-  --range.after_position;
-  return range;
-}
 
 Result<std::string> encode_chunk(const pb::RecordList& chunk) {
   if (holds_range(chunk.records(), get_range(chunk))) return encode_envelope(kChunkMagic, chunk);
@@ -54,8 +43,7 @@ const pb::Record* find_differing_record(const pb::RecordList& chunk, const pb::R
     if (record.first_position() > range.last_position) break;
     for (const LogPosition position : {record.first_position(), record.last_position()}) {
       const pb::Record* other_record = find_valid_record(other, position, is_valid);
-      if (other_record && other_record->SerializeAsString() != record.SerializeAsString() &&
-          is_valid(record))
+      if (other_record && !record::are_same_record(*other_record, record) && is_valid(record))
         return &record;
     }
   }
@@ -80,6 +68,19 @@ bool holds_range(const Records& records, ChunkRange range) {
 ChunkRange get_range(const pb::RecordList& chunk) {
   return {.last_position = chunk.records().rbegin()->last_position(),
           .after_position = chunk.records(0).first_position() - 1};
+}
+
+std::optional<ChunkRange> parse_chunk_key(const std::string& key) {
+  if (!key.starts_with(kChunkKeyPrefix)) return std::nullopt;
+  const std::pair<std::string, std::string> bounds =
+      absl::StrSplit(key.substr(std::strlen(kChunkKeyPrefix)), '-');
+  ChunkRange range;
+  if (!absl::SimpleAtoi(bounds.first, &range.after_position) ||
+      !absl::SimpleAtoi(bounds.second, &range.last_position)) {
+    return std::nullopt;
+  }
+  --range.after_position;
+  return range;
 }
 
 Result<pb::RecordList> read_referenced_chunk(store::ObjectStore& store,
@@ -107,6 +108,35 @@ Status Archive::create_chunk(const pb::RecordList& chunk) {
   RETURN_IF_ERROR(store_->create_object(get_range(chunk).get_key(), bytes));
   const std::lock_guard lock(mutex_);
   ranges_.insert(get_range(chunk));
+  return {};
+}
+
+Status Archive::rewrite_chunk(const pb::RecordList& chunk) {
+  const std::string key = get_range(chunk).get_key();
+  const std::string copy_key = kRewrittenChunkKeyPrefix + key.substr(std::strlen(kChunkKeyPrefix));
+  ASSIGN_OR_RETURN(const std::string bytes, encode_chunk(chunk));
+  RETURN_IF_ERROR(put_verified_object(*store_, copy_key, bytes));
+  RETURN_IF_ERROR(put_verified_object(*store_, key, bytes));
+  return store_->delete_object(copy_key);
+}
+
+Status Archive::finish_rewrites() {
+  ASSIGN_OR_RETURN(const auto copies, store_->list_objects(kRewrittenChunkKeyPrefix));
+  for (const store::ObjectInfo& copy : copies) {
+    const std::optional<ChunkRange> range =
+        parse_chunk_key(kChunkKeyPrefix + copy.key.substr(std::strlen(kRewrittenChunkKeyPrefix)));
+    if (!range) continue;
+    if (const Status status = read_chunk(*range).status(); absl::IsDataLoss(status)) {
+      ASSIGN_OR_RETURN(const std::string bytes, store_->get_object(copy.key));
+      pb::RecordList chunk;
+      if (decode_envelope(kChunkMagic, copy.key, bytes, chunk).ok())
+        RETURN_IF_ERROR(put_verified_object(*store_, range->get_key(), bytes));
+    } else if (!absl::IsNotFound(status)) {
+      RETURN_IF_ERROR(status);
+      RETURN_IF_ERROR(sync_chunk(*range));
+    }
+    RETURN_IF_ERROR(store_->delete_object(copy.key));
+  }
   return {};
 }
 

@@ -15,6 +15,8 @@
 namespace kestrel::archive {
 
 inline constexpr const char* kChunkKeyPrefix = "log/chunks/";
+// The copies of Archive::rewrite_chunk.
+inline constexpr const char* kRewrittenChunkKeyPrefix = "log/rewritten-chunks/";
 
 // The positions (after_position, last_position].
 struct ChunkRange {
@@ -25,6 +27,8 @@ struct ChunkRange {
   auto operator<=>(const ChunkRange&) const = default;
   std::string get_key() const;
 };
+
+std::optional<ChunkRange> parse_chunk_key(const std::string& key);
 
 struct RecordConflict {
   LogPosition first_position = 0;
@@ -52,6 +56,11 @@ class Archive {
   Result<pb::ObjectReference> write_chunk(const pb::RecordList& chunk);
   // Returns kAlreadyExists instead of replacing a chunk.
   Status create_chunk(const pb::RecordList& chunk);
+  // Replaces a chunk that may be the only copy of its records. A copy of `chunk` is read back
+  // first, and is deleted once the replacement was read back too.
+  Status rewrite_chunk(const pb::RecordList& chunk);
+  // Deletes the copies that interrupted rewrites have left, after repairing their chunks.
+  Status finish_rewrites();
   // Always reads the store. Returns kDataLoss unless the object holds exactly `range`.
   Result<pb::RecordList> read_chunk(ChunkRange range);
   Status delete_chunk(ChunkRange range);

@@ -26,6 +26,11 @@ Result<std::vector<std::string>> list_checkpoint_keys(store::ObjectStore& store)
   return keys;
 }
 
+void append_state_block(std::string_view block, pb::CheckpointPart& part) {
+  const std::uint64_t size = block.size();
+  part.mutable_data()->append(view_object_bytes(size)).append(block);
+}
+
 Result<pb::Checkpoint> write_checkpoint(
     store::ObjectStore& store, const std::string& key, pb::Checkpoint checkpoint,
     const std::function<Status(const StateBlockSink&)>& write_state, std::size_t part_bytes) {
@@ -38,19 +43,11 @@ Result<pb::Checkpoint> write_checkpoint(
     part.clear_data();
     return {};
   };
-  const auto append_bytes = [&](std::string_view bytes) -> Status {
-    while (!bytes.empty()) {
-      if (part.data().size() == part_bytes) RETURN_IF_ERROR(finish_part());
-      const std::size_t size = std::min(bytes.size(), part_bytes - part.data().size());
-      part.mutable_data()->append(bytes.substr(0, size));
-      bytes.remove_prefix(size);
-    }
+  RETURN_IF_ERROR(write_state([&](std::string_view block) -> Status {
+    if (!part.data().empty() && part.data().size() + block.size() > part_bytes)
+      RETURN_IF_ERROR(finish_part());
+    append_state_block(block, part);
     return {};
-  };
-  RETURN_IF_ERROR(write_state([&](std::string_view block) {
-    const std::uint64_t size = block.size();
-    RETURN_IF_ERROR(append_bytes(view_object_bytes(size)));
-    return append_bytes(block);
   }));
   RETURN_IF_ERROR(finish_part());
   RETURN_IF_ERROR(put_verified_object(store, key, encode_envelope(kCheckpointMagic, checkpoint)));

@@ -20,6 +20,9 @@ Result<std::vector<std::string>> list_checkpoint_keys(store::ObjectStore& store)
 
 using StateBlockSink = std::function<Status(std::string_view block)>;
 
+// A part holds whole blocks, so that an erasure can redact it by itself.
+void append_state_block(std::string_view block, pb::CheckpointPart& part);
+
 // Stores the blocks that `write_state` produces, and then `checkpoint` with their parts. Reads each
 // object back. Returns the stored checkpoint.
 Result<pb::Checkpoint> write_checkpoint(

@@ -19,18 +19,24 @@ std::string TailKey::get_key() const {
                      range.after_position);
 }
 
+std::optional<TailKey> parse_tail_key(const std::string& text) {
+  if (!text.starts_with(kTailKeyPrefix)) return std::nullopt;
+  const std::vector<std::string> numbers =
+      absl::StrSplit(text.substr(std::strlen(kTailKeyPrefix)), '-');
+  TailKey key;
+  if (numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &key.term) &&
+      absl::SimpleAtoi(numbers[1], &key.range.last_position) &&
+      absl::SimpleAtoi(numbers[2], &key.range.after_position)) {
+    return key;
+  }
+  return std::nullopt;
+}
+
 Result<std::set<TailKey>> list_tail_keys(store::ObjectStore& store) {
   ASSIGN_OR_RETURN(const auto objects, store.list_objects(kTailKeyPrefix));
   std::set<TailKey> keys;
   for (const store::ObjectInfo& object : objects) {
-    const std::vector<std::string> numbers =
-        absl::StrSplit(object.key.substr(std::strlen(kTailKeyPrefix)), '-');
-    TailKey key;
-    if (numbers.size() == 3 && absl::SimpleAtoi(numbers[0], &key.term) &&
-        absl::SimpleAtoi(numbers[1], &key.range.last_position) &&
-        absl::SimpleAtoi(numbers[2], &key.range.after_position)) {
-      keys.insert(key);
-    }
+    if (const std::optional<TailKey> key = parse_tail_key(object.key)) keys.insert(*key);
   }
   return keys;
 }

@@ -19,6 +19,7 @@ struct TailKey {
   std::string get_key() const;
 };
 
+std::optional<TailKey> parse_tail_key(const std::string& text);
 Result<std::set<TailKey>> list_tail_keys(store::ObjectStore& store);
 // Succeeds only once it has read the object back.
 Status write_tail_object(store::ObjectStore& store, TailKey key, const pb::TailObject& tail);

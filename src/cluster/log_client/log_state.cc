@@ -33,6 +33,35 @@ std::uint64_t export_part(const LogState& state, std::uint64_t part, std::uint64
       ->export_page(cursor, *page.mutable_staged_merchant_attributes());
 }
 
+// An unset value, unlike an absent one, also overrides a later import.
+pb::AttributeChanges unset_merchant_values(const attributes::Schema& schema,
+                                           const pb::Erasure& erasure) {
+  pb::AttributeChanges changes;
+  pb::AttributeChange change;
+  for (attributes::AttributeIndex index = 0; index < schema.get_size(); ++index) {
+    if (schema.get_attribute(index).target() == pb::ATTRIBUTE_TARGET_MERCHANT)
+      change.add_values()->set_attribute(index);
+  }
+  if (change.values().empty()) return changes;
+  for (const MerchantId merchant_id : erasure.merchant_ids()) {
+    change.set_id(merchant_id);
+    *changes.add_changes() = change;
+  }
+  return changes;
+}
+
+void add_erasure(LogState& state, const pb::Record& record) {
+  auto erasures = std::make_shared<ErasureRequests>(*state.erasures);
+  pb::ErasureRequest& request = *erasures->Add();
+  request.set_position(record.last_position());
+  request.set_time_ms(record.time_ms());
+  state.erasures = std::move(erasures);
+  const pb::AttributeChanges changes = unset_merchant_values(*state.schema, record.write().erase());
+  if (!state.merchant_values || changes.changes().empty()) return;
+  edit_copies(record.write(), state.merchant_values, state.staged_merchant_values,
+              [&](auto& copy) { copy = copy->apply_changes(changes); });
+}
+
 template <typename ApplyUpdate>
 Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate apply_update) {
   if (record.first_position() != state.position + 1) {
@@ -53,6 +82,8 @@ Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate appl
     edit_copies(write, state.merchant_values, state.staged_merchant_values, [&](auto& copy) {
       copy = copy->apply_changes(write.change_merchant_attributes(), write.has_import_origin());
     });
+  } else if (write.has_erase()) {
+    add_erasure(state, record);
   }
   state.schema = *std::move(schema);
   state.position = record.last_position();
@@ -92,6 +123,7 @@ pb::StatePage LogState::export_page(std::uint64_t cursor) const {
   page.set_uploaded_image_count(uploaded_image_count);
   if (cursor == 0) *page.mutable_manifest() = *manifest;
   if (cursor == 0 && schema->get_size() > 0) *page.mutable_schema() = schema->get_message();
+  if (cursor == 0) *page.mutable_erasures() = *erasures;
   const std::uint64_t part = cursor & kPartMask;
   cursor = export_part(*this, part, cursor - part, page);
   page.set_next_cursor(cursor == 0 ? find_next_part(*this, part) : part + cursor);
@@ -108,6 +140,7 @@ void LogState::import_page(const pb::StatePage& page) {
   if (page.has_staged_rules()) {
     staged_rules = staged_rules.value_or(LogState().rules)->apply_changes(page.staged_rules());
   }
+  if (!page.erasures().empty()) erasures = std::make_shared<ErasureRequests>(page.erasures());
   if (page.has_schema()) schema = std::make_shared<attributes::Schema>(page.schema());
   if (page.has_merchant_attributes())
     merchant_values = merchant_values->apply_changes(page.merchant_attributes());

@@ -9,6 +9,8 @@
 
 namespace kestrel::log_client {
 
+using ErasureRequests = google::protobuf::RepeatedPtrField<pb::ErasureRequest>;
+
 // The manifest, rules and attributes after the record that ends at `position`. Cheap to copy. The
 // pointers change only when a record changes what they point to. `rules` and `merchant_values` are
 // null if the rules were not requested.
@@ -23,6 +25,8 @@ struct LogState {
   attributes::SharedSchema schema = std::make_shared<attributes::Schema>();
   attributes::SharedMerchantValues merchant_values = std::make_shared<attributes::MerchantValues>();
   std::optional<attributes::SharedMerchantValues> staged_merchant_values = std::nullopt;
+  // By ascending position.
+  std::shared_ptr<const ErasureRequests> erasures = std::make_shared<ErasureRequests>();
 
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);
@@ -30,7 +34,7 @@ struct LogState {
   Status apply_record_without_rules(const pb::Record& record);
 
   // Serializes a few MiB of rules or merchants' attributes. The page with `cursor` 0 also holds the
-  // manifest and the schema.
+  // manifest, the schema and the erasures.
   pb::StatePage export_page(std::uint64_t cursor) const;
   // Importing every page into an empty state recreates the exported state.
   void import_page(const pb::StatePage& page);

@@ -38,6 +38,7 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
           {"a scan of a merchant", kMerchantScanLevel,
            write.has_scan_page() || write.has_finished_scan()},
           {"keep_unchanged", kAttributeLevel, write.upload_images().has_kept_images()},
+          {"an erasure", kErasureLevel, write.has_erase()},
           {"an attribute", kAttributeLevel,
            write.has_declare_attributes() || write.has_change_product_attributes() ||
                write.has_change_merchant_attributes() || !write.new_tags().empty() ||

@@ -44,6 +44,7 @@ inline constexpr std::uint32_t kCheckpointLevel = 4;
 inline constexpr std::uint32_t kOrderedMarkerLevel = 4;  // Commit markers have ordered keys.
 inline constexpr std::uint32_t kAttributeLevel = 4;      // Attributes and their files exist.
 inline constexpr std::uint32_t kCellFormatLevel = 4;     // Index files store their cells.
+inline constexpr std::uint32_t kErasureLevel = 4;        // Erasures exist.
 inline constexpr std::uint32_t kProofLevel = 4;          // Search nodes know the exact goals.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster

@@ -231,6 +231,14 @@ Result<std::vector<store::ObjectInfo>> OwnedStore::list_objects(const std::strin
   return run_operation(kList, [&] { return store_->list_objects(prefix); });
 }
 
+Result<std::vector<store::Remnant>> OwnedStore::list_remnants(const std::string& prefix) {
+  return run_operation(kList, [&] { return store_->list_remnants(prefix); });
+}
+
+Status OwnedStore::delete_remnant(const store::Remnant& remnant) {
+  return run_operation(kDelete, [&] { return store_->delete_remnant(remnant); });
+}
+
 Status OwnedStore::sync_object(const std::string& key) {
   return run_operation(kWrite, [&] { return store_->sync_object(key); });
 }

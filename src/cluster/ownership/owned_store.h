@@ -52,6 +52,8 @@ class OwnedStore final : public store::ObjectStore {
   Result<std::vector<store::ObjectInfo>> list_objects(const std::string& prefix) override;
   Status delete_object(const std::string& key) override;
   Status sync_object(const std::string& key) override;
+  Result<std::vector<store::Remnant>> list_remnants(const std::string& prefix) override;
+  Status delete_remnant(const store::Remnant& remnant) override;
   std::string get_url() const override { return store_->get_url(); }
   std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const override {
     return store_->open_ancestor(level_count);

@@ -116,6 +116,7 @@ Result<RowBatch> decode_rows(const pb::Record& record) {
     row.is_delisted =
         std::ranges::binary_search(upload.delisted_indexes(), static_cast<std::uint32_t>(index));
   }
+  std::erase_if(rows, [](const ImageRow& row) { return row.vector == HalfVector{}; });
   return RowBatch{std::move(rows), std::move(attributes)};
 }
 

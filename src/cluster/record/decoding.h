@@ -47,7 +47,8 @@ std::span<const ProductId> find_kept_products(const KeptProductLists& lists,
 LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position);
 
 // Returns the rows that `record` adds, by ascending position: only the selected ones if it was read
-// with a VectorFilter. Returns kInternal for an upload that was read without its vectors.
+// with a VectorFilter, and none whose vector is redacted. Returns kInternal for an upload that was
+// read without its vectors.
 Result<RowBatch> decode_rows(const pb::Record& record);
 // Delists those of the record's `rows` whose product the import with this ID delists.
 void apply_staged_delistings(const pb::Record& record, std::uint64_t import_id,

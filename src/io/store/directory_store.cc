@@ -142,6 +142,24 @@ class DirectoryStore final : public ObjectStore {
     return sync_directory(file.get_path().parent_path());
   }
 
+  Result<std::vector<Remnant>> list_remnants(const std::string& prefix) override {
+    const FileRequest request("listing", root_);
+    RETURN_IF_ERROR(check_root());
+    std::vector<ObjectInfo> files;
+    RETURN_IF_ERROR(
+        collect_objects(prefix.substr(0, prefix.rfind('/') + 1), prefix, request, files));
+    std::vector<Remnant> remnants;
+    for (const ObjectInfo& file : files) {
+      // create_object writes its temporary file through another one.
+      std::string key = file.key;
+      while (is_temporary_key(key)) key.resize(key.rfind('.', key.rfind('.') - 1));
+      if (key != file.key) remnants.push_back({key, Remnant::kTemporaryFile, file.key});
+    }
+    return remnants;
+  }
+
+  Status delete_remnant(const Remnant& remnant) override { return delete_object(remnant.id); }
+
   std::string get_url() const override { return root_; }
 
   std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const override {

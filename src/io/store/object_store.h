@@ -23,6 +23,15 @@ struct ObjectInfo {
   std::uint64_t size_bytes = 0;
 };
 
+// Bytes that were written for `key`, but are not those of a current object.
+struct Remnant {
+  enum Kind { kTemporaryFile, kOldVersion, kUnfinishedUpload };
+
+  std::string key;
+  Kind kind = kTemporaryFile;
+  std::string id;  // The file's name, or the ID of the version or upload.
+};
+
 // Blocking and thread-safe. A put is atomic and durable on return. Keys are '/'-separated.
 // Errors: kNotFound, kUnavailable (outage or timeout), kDataLoss, kResourceExhausted.
 class ObjectStore {
@@ -49,6 +58,12 @@ class ObjectStore {
   // Makes a readable object durable. In a directory, it is not if its put failed or was
   // interrupted. The default suits a store that shows only durable objects.
   virtual Status sync_object(const std::string& /*key*/) { return {}; }
+  // Includes those of writes in progress, which fail if their remnant is deleted.
+  virtual Result<std::vector<Remnant>> list_remnants(const std::string& /*prefix*/) {
+    return std::vector<Remnant>();
+  }
+  // Succeeds if it does not exist.
+  virtual Status delete_remnant(const Remnant& /*remnant*/) { return {}; }
 
   virtual std::string get_url() const = 0;
   // Returns the store whose URL is shorter by `level_count` names, or null if there is none.

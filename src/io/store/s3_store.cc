@@ -16,6 +16,22 @@ namespace {
 constexpr int kMinMultipartAttemptCount = 3;
 constexpr int kMaxProbeRoundCount = 8;
 
+// The names in ListObjectVersions and ListMultipartUploads.
+struct RemnantListing {
+  Remnant::Kind kind;
+  const char* parameter;
+  const char* root_name;
+  const char* entry_name;
+  const char* id_name;
+  const char* marker_name;
+  const char* marker_parameter;
+};
+constexpr RemnantListing kRemnantListings[] = {
+    {Remnant::kOldVersion, "versions", "ListVersionsResult", "Version", "VersionId",
+     "NextVersionIdMarker", "version-id-marker"},
+    {Remnant::kUnfinishedUpload, "uploads", "ListMultipartUploadsResult", "Upload", "UploadId",
+     "NextUploadIdMarker", "upload-id-marker"}};
+
 std::string format_part_list(const std::vector<std::string>& etags) {
   pugi::xml_document document;
   pugi::xml_node root = document.append_child("CompleteMultipartUpload");
@@ -105,6 +121,24 @@ class S3Store final : public ObjectStore {
     return absl::IsNotFound(status) ? Status() : status;
   }
 
+  Result<std::vector<Remnant>> list_remnants(const std::string& prefix) override {
+    std::vector<Remnant> remnants;
+    for (const RemnantListing& listing : kRemnantListings) {
+      // A server without versioning may not implement their listing.
+      const Status status = collect_remnants(listing, prefix, remnants);
+      if (!absl::IsUnimplemented(status)) RETURN_IF_ERROR(status);
+    }
+    return remnants;
+  }
+
+  Status delete_remnant(const Remnant& remnant) override {
+    const char* parameter = remnant.kind == Remnant::kOldVersion ? "versionId" : "uploadId";
+    const Status status =
+        client_->send_request({"DELETE", key_prefix_ + remnant.key, {{parameter, remnant.id}}})
+            .status();
+    return absl::IsNotFound(status) || absl::IsAborted(status) ? Status() : status;
+  }
+
   std::string get_url() const override { return bucket_url_ + '/' + key_prefix_; }
 
   std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const override {
@@ -118,6 +152,31 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  Status collect_remnants(const RemnantListing& listing, const std::string& prefix,
+                          std::vector<Remnant>& remnants) {
+    S3Request request{"GET", "", {{listing.parameter, ""}, {"prefix", key_prefix_ + prefix}}};
+    while (true) {
+      ASSIGN_OR_RETURN(const auto document, request_document(request, listing.root_name));
+      const pugi::xml_node page = document.document_element();
+      for (const pugi::xml_node entry : page.children(listing.entry_name)) {
+        const std::string key = entry.child_value("Key");
+        const std::string id = entry.child_value(listing.id_name);
+        if (!key.starts_with(key_prefix_ + prefix) || id.empty())
+          return make_error(StatusCode::kUnavailable, "malformed S3 listing entry: key={}", key);
+        // Only an explicit value shows that a version is not the object.
+        if (listing.kind == Remnant::kOldVersion && entry.child("IsLatest").text().as_bool(true))
+          continue;
+        remnants.push_back({key.substr(key_prefix_.size()), listing.kind, id});
+      }
+      if (!page.child("IsTruncated").text().as_bool()) return {};
+      const auto previous_parameters = request.parameters;
+      request.parameters["key-marker"] = page.child_value("NextKeyMarker");
+      request.parameters[listing.marker_parameter] = page.child_value(listing.marker_name);
+      if (request.parameters == previous_parameters)
+        return absl::FailedPreconditionError("a truncated S3 listing does not advance");
+    }
+  }
+
   Status put_if_absent(const std::string& key, std::string_view bytes) {
     const S3Request request{
         .method = "PUT", .key = key_prefix_ + key, .body = bytes, .is_create_only = true};

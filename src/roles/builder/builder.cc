@@ -12,6 +12,7 @@
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/manifest/erasure.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/tasks.h"
 #include "index/common/row_costs.h"
@@ -101,6 +102,14 @@ class Builder {
     const std::lock_guard lock(mutex_);
     status.set_is_ready(state_.manifest->version() > 0);
     status.set_applied_position(state_.position);
+    // An attempt removes its files before it ends, and a start removes those of a crash.
+    const pb::ErasureProgress& erasure = state_.manifest->erasure();
+    if (std::ranges::none_of(workers_, [&](const Worker& worker) {
+          return worker.attempt_id != 0 &&
+                 manifest::may_hold_erased_data(erasure, worker.attempt_id);
+        })) {
+      status.mutable_file_erasure()->set_position(erasure.rebuilt_position());
+    }
     auto& metrics = *status.mutable_metrics();
     metrics["running_tasks"] = count_running_tasks();
     metrics["completed_tasks_total"] = completed_count_;

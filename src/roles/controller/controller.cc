@@ -1,5 +1,6 @@
 #include "roles/controller/controller.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -12,11 +13,13 @@
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/log_client/store_check.h"
+#include "cluster/manifest/erasure.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/update.h"
 #include "cluster/summary/health.h"
+#include "roles/controller/erasure_progress.h"
 #include "roles/controller/garbage_collector.h"
 #include "roles/controller/planner/planner.h"
 #include "roles/controller/scrubber.h"
@@ -44,6 +47,8 @@ void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   if (previous.feature_level() != next.feature_level()) {
     spdlog::info("every node supports feature_level={}", next.feature_level());
   }
+  if (previous.erasure().done_position() != next.erasure().done_position())
+    spdlog::info("erasures are done through id={}", next.erasure().done_position());
   const auto log_jobs = [](const char* event, const pb::Manifest& with,
                            const pb::Manifest& without) {
     for (const pb::Job& job : with.jobs()) {
@@ -151,6 +156,7 @@ class Controller {
     const std::lock_guard lock(mutex_);
     status.set_is_ready(state_.has_value());
     status.set_applied_position(state_ ? state_->position : 0);
+    *status.mutable_store_erasure() = erasure_report_;
     status.mutable_blocked_jobs()->Assign(blocked_jobs_.begin(), blocked_jobs_.end());
   }
 
@@ -187,6 +193,7 @@ class Controller {
         plan_time.time_since_epoch() / 1ms);
     auto members = summary::list_updated_members(cluster, *state.manifest);
     const bool raises_level = cluster.supported_feature_level() > state.manifest->feature_level();
+    if (state.manifest->controller() == context_.node.name) plan_erasures(state, cluster, next);
     if (!next && (members || raises_level) && state.manifest->controller() == context_.node.name) {
       next = *state.manifest;
     }
@@ -197,6 +204,20 @@ class Controller {
     ASSIGN_OR_RETURN(const bool is_committed, commit_manifest(*state.manifest, *next));
     if (is_committed && skipped) id_skip_time_ = plan_time;
     return {};
+  }
+
+  void plan_erasures(const log_client::LogState& state, const pb::ClusterStatus& cluster,
+                     std::optional<pb::Manifest>& next) const {
+    const pb::Manifest& current = *state.manifest;
+    if (state.erasures->empty() ||
+        state.erasures->rbegin()->position() <= current.erasure().done_position()) {
+      return;
+    }
+    const summary::ClusterHealth health =
+        summary::assess_health(cluster, current, context_.cluster);
+    pb::Manifest advanced = next.value_or(current);
+    if (advance_erasures(*state.erasures, {current, cluster, health.nodes}, advanced))
+      next = std::move(advanced);
   }
 
   // Returns false if another update of `current` came first.
@@ -226,16 +247,45 @@ class Controller {
                                      latest.manifest().last_id());
       return archive::add_checkpoint_needs(std::move(latest));
     };
-    while (true) {
-      std::this_thread::sleep_for(std::max<Clock::duration>(delay / 2, kIdlePlanInterval));
-      if (get_manifest_if_active() == nullptr) continue;
+    // A denied listing of versions concerns only the erasure.
+    const auto purge_store = context_.store->make_unreported_handle();
+    const Clock::duration interval = std::max<Clock::duration>(delay / 2, kIdlePlanInterval);
+    Deadline next_pass_time = make_deadline(interval);
+    for (Deadline next_purge_time;;) {
+      std::this_thread::sleep_until(std::min(next_pass_time, make_deadline(kIdlePlanInterval)));
+      const Clock::time_point start_time = Clock::now();
+      const bool is_pass_due = start_time >= next_pass_time;
+      const absl::Cleanup schedule_pass = [&] {
+        if (is_pass_due) next_pass_time = make_deadline(interval);
+      };
+      const auto manifest = get_manifest_if_active();
+      if (manifest == nullptr) continue;
+      const bool is_purge_due =
+          manifest::is_purging(manifest->erasure()) && start_time >= next_purge_time;
+      if (!is_pass_due && !is_purge_due) continue;
       const Status status = collector.collect_garbage(read_manifest, Clock::now());
       deleted_object_count_ = collector.get_deleted_count();
       if (!status.ok()) spdlog::warn("cannot collect garbage: {}", get_message(status));
+      if (is_purge_due) {
+        report_erased_builds(*purge_store, manifest->erasure(), status);
+        // An erasure can wait for days, during which the store is listed a tenth of the time.
+        next_purge_time = start_time + std::min(10 * (Clock::now() - start_time), interval);
+      }
+      if (!is_pass_due) continue;
       if (const Status result = repair_incomplete_segments(finder); !result.ok()) {
         spdlog::warn("cannot check for missing files: {}", get_message(result));
       }
     }
+  }
+
+  // A failed collection may be that of an outdated copy of the store.
+  void report_erased_builds(store::ObjectStore& store, const pb::ErasureProgress& progress,
+                            const Status& collection_status) {
+    pb::ErasureReport report;
+    report.set_remaining(get_message(collection_status));
+    if (collection_status.ok()) report = purge_erased_builds(store, progress);
+    const std::lock_guard lock(mutex_);
+    erasure_report_ = std::move(report);
   }
 
   // A segment must be incomplete in two passes, because the manifest may be older than a listing.
@@ -324,6 +374,7 @@ class Controller {
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.
   LogPosition awaited_position_ = 0;           // Guarded by mutex_.
   std::vector<std::string> blocked_jobs_;      // Guarded by mutex_.
+  pb::ErasureReport erasure_report_;
   // Only the collector's thread writes these. It holds mutex_ for the second.
   std::set<SegmentId> suspected_segment_ids_;
   std::set<SegmentId> incomplete_segment_ids_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/manifest/erasure.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/summary/cluster_summary.h"
 
@@ -19,7 +20,33 @@ std::uint64_t find_last_missing_build(const pb::Manifest& manifest,
   return build_id;
 }
 
+Status delete_erased_remnants(store::ObjectStore& store, const pb::ErasureProgress& progress) {
+  ASSIGN_OR_RETURN(auto objects, store.list_objects(manifest::kBuildKeyPrefix));
+  std::erase_if(objects, [&](const store::ObjectInfo& object) {
+    return !manifest::may_hold_erased_data(progress, object.key);
+  });
+  if (!objects.empty()) {
+    return make_error(StatusCode::kAborted, "{} objects await garbage collection, such as key={}",
+                      objects.size(), objects[0].key);
+  }
+  ASSIGN_OR_RETURN(const auto remnants, store.list_remnants(manifest::kBuildKeyPrefix));
+  for (const store::Remnant& remnant : remnants) {
+    if (manifest::may_hold_erased_data(progress, remnant.key))
+      RETURN_IF_ERROR(store.delete_remnant(remnant));
+  }
+  return {};
+}
+
 }  // namespace
+
+pb::ErasureReport purge_erased_builds(store::ObjectStore& store,
+                                      const pb::ErasureProgress& progress) {
+  const Status status = delete_erased_remnants(store, progress);
+  pb::ErasureReport report;
+  report.set_position(status.ok() ? progress.purged_position() : 0);
+  report.set_remaining(get_message(status));
+  return report;
+}
 
 void GarbageCollector::observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
                                             std::uint64_t last_id) {
@@ -67,8 +94,9 @@ Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
     const Release& release =
         releases_.try_emplace(*build_id, Release{now, manifest_position_}).first->second;
     releases.emplace(*build_id, release);
-    if (now - release.time >= delay_ && *build_id > missing_build_id &&
-        !is_needed_by_log_replica(*build_id, release))
+    const bool is_due = now - release.time >= delay_ ||
+                        manifest::may_hold_erased_data(manifest.erasure(), *build_id);
+    if (is_due && *build_id > missing_build_id && !is_needed_by_log_replica(*build_id, release))
       expired_keys.push_back(object.key);
   }
   releases_ = std::move(releases);

@@ -11,9 +11,15 @@
 
 namespace kestrel::controller {
 
+// Reports on the objects under builds/ that may hold erased data. Once collect_garbage has deleted
+// them all, deletes their remnants. `progress` must have been committed before the call.
+pb::ErasureReport purge_erased_builds(store::ObjectStore& store,
+                                      const pb::ErasureProgress& progress);
+
 class GarbageCollector {
  public:
-  // `delay` lets downloads that began under an older manifest finish. `store` must outlive this.
+  // `delay` lets downloads that began under an older manifest finish. An erasure does not wait for
+  // it. `store` must outlive this.
   GarbageCollector(store::ObjectStore& store, Clock::duration delay)
       : store_(store), delay_(delay) {}
 

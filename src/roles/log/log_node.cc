@@ -14,6 +14,7 @@
 #include "roles/log/archive/archiver.h"
 #include "roles/log/archive/checkpoint_writer.h"
 #include "roles/log/archive/commit_marker.h"
+#include "roles/log/archive/store_redactor.h"
 #include "roles/log/initialization.h"
 #include "roles/log/service/access_guard.h"
 #include "roles/log/service/leader_service.h"
@@ -107,10 +108,14 @@ class RunningLogNode final : public LogNode {
     marker_thread_ =
         std::jthread([this](const std::stop_token& token) { update_commit_marker(token); });
     tail_thread_ = std::jthread([this](const std::stop_token& token) {
-      run_store_writer(token, tail_timer_, [this] { return tail_writer_->run_step(Clock::now()); });
+      run_store_writer(token, tail_timer_, [this] {
+        tail_erasure_position_ = get_active_erasure_position();
+        return tail_writer_->run_step(Clock::now());
+      });
     });
     checkpoint_thread_ = std::jthread([this](const std::stop_token& token) {
       run_store_writer(token, checkpoint_timer_, [&]() -> Result<bool> {
+        checkpoint_erasure_position_ = get_active_erasure_position();
         RETURN_IF_ERROR(checkpoint_writer_->run_step(Clock::now(), token));
         return false;
       });
@@ -135,6 +140,12 @@ class RunningLogNode final : public LogNode {
       return captured;
     };
     checkpoint_writer_.emplace(settings, state_machine_, capture, *replica_, store, *tail_writer_);
+    store_redactor_.emplace(state_machine_, *replica_, store, archive_, *archiver_,
+                            *checkpoint_writer_);
+  }
+
+  LogPosition get_active_erasure_position() const {
+    return state_machine_.get_index().get_erasures().get_active_position();
   }
 
   // `run_step` returns true if more work is waiting.
@@ -205,7 +216,13 @@ class RunningLogNode final : public LogNode {
     const replica::ReplicaStatus status = replica_->get_status();
     check_log_marker(status);
     if (status.is_recovering || has_failed_) return false;
-    if (state_machine_.get_summary().is_open) return archiver_->run_step(Clock::now());
+    if (state_machine_.get_summary().is_open) {
+      const LogPosition erasure_position = get_active_erasure_position();
+      tail_cache_.evict_records_before(erasure_position);
+      archive_erasure_position_ = erasure_position;
+      store_redactor_->run_step(Clock::now());
+      return archiver_->run_step(Clock::now());
+    }
     const auto commit = [this](std::string command) {
       return rpc::wait_for_result<std::string>(
           [&](auto done) { replica_->propose(std::move(command), done); });
@@ -245,6 +262,11 @@ class RunningLogNode final : public LogNode {
     if (status.pending_write_ms * 1ms > kStallTimeout) node.set_stalled_component("log disk");
     if (node.store_error().empty()) node.set_store_error(find_store_problem());
     node.set_applied_position(summary.state.position);
+    node.mutable_file_erasure()->set_position(
+        std::min<LogPosition>({status.redaction.id, archive_erasure_position_,
+                               tail_erasure_position_, checkpoint_erasure_position_}));
+    node.mutable_file_erasure()->set_remaining(status.redaction.problem);
+    if (status.is_leader) *node.mutable_store_erasure() = store_redactor_->get_report();
     auto& metrics = *node.mutable_metrics();
     metrics["log_term"] = status.term;
     metrics["log_bytes"] = status.log_bytes;
@@ -282,6 +304,11 @@ class RunningLogNode final : public LogNode {
   std::optional<CommitMarkerUpdater> marker_updater_;
   std::optional<TailWriter> tail_writer_;
   std::optional<CheckpointWriter> checkpoint_writer_;
+  std::optional<StoreRedactor> store_redactor_;
+  // What each thread that writes to the store was told to redact before its current step.
+  std::atomic<LogPosition> archive_erasure_position_ = 0;
+  std::atomic<LogPosition> tail_erasure_position_ = 0;
+  std::atomic<LogPosition> checkpoint_erasure_position_ = 0;
   FailureTimer tail_timer_{10s};
   FailureTimer checkpoint_timer_{10min};
   std::optional<LeaderService> leader_service_;

@@ -137,6 +137,22 @@ void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> as
   }
 }
 
+Status SegmentCache::remove_other_segments(const std::set<SegmentId>& segment_ids) const {
+  const Result<std::vector<Path>> paths = list_directory(options_.cache_directory);
+  if (absl::IsNotFound(paths.status())) return {};
+  RETURN_IF_ERROR(paths.status());
+  for (const Path& path : *paths) {
+    if (!is_cache_entry(path) ||
+        segment_ids.contains(std::strtoull(path.filename().c_str(), nullptr, 10))) {
+      continue;
+    }
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    if (error) return make_file_error(error.value(), "remove", path);
+  }
+  return sync_directory(options_.cache_directory);
+}
+
 Path SegmentCache::get_path(const pb::Segment& segment) const {
   // The checksum keeps a disk from another cluster, which reuses segment IDs, from matching.
   return options_.cache_directory /

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 
 #include "io/store/file_transfer.h"
@@ -45,6 +46,9 @@ class SegmentCache {
   void remove_file(const pb::Segment& segment) const;
   // Also removes incomplete downloads, so no download may be running.
   void remove_unassigned_files(std::span<const SegmentAssignment> assignments) const;
+  // Removes the files of all other segments, of which no download may be running. Succeeds only if
+  // the directory then has none.
+  Status remove_other_segments(const std::set<SegmentId>& segment_ids) const;
 
  private:
   Path get_path(const pb::Segment& segment) const;

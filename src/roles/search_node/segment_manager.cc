@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/manifest/erasure.h"
 #include "roles/search_node/disk_space.h"
 
 namespace kestrel::search_node {
@@ -70,6 +71,7 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
     if (const auto manifest = wait_for_request(stop_token, interval)) apply_manifest(manifest);
     reconciliation_timer_.record_progress();
     loader_.advance_slots();
+    purge_erased_files();
     if (slots_.free_unloaded_segments()) ::malloc_trim(0);
     // A load that opens its segment in between must not make the sample look exact.
     const bool is_estimate = slots_.has_estimated_bytes();
@@ -96,6 +98,21 @@ void SegmentManager::apply_manifest(const std::shared_ptr<const pb::Manifest>& m
   memory_.set_pool_limit(has_pool_limit ? node->memory_limit_bytes() : UINT64_MAX);
   policy_->set_manifest(*manifest);
   loader_.update_assignments(assignments);
+  erasure_progress_ = manifest->erasure();
+}
+
+// The loader releases a replaced segment with its files, but does not repeat a failed removal.
+void SegmentManager::purge_erased_files() {
+  if (erasure_report_.position() >= erasure_progress_.rebuilt_position()) return;
+  std::set<SegmentId> segment_ids;
+  for (const auto& [segment_id, slot] : slots_.get_slots()) {
+    const std::string& key = slot.assignment.segment.index_file().key();
+    if (manifest::may_hold_erased_data(erasure_progress_, key)) return;
+    segment_ids.insert(segment_id);
+  }
+  const Status status = cache_.remove_other_segments(segment_ids);
+  erasure_report_.set_remaining(get_message(status));
+  if (status.ok()) erasure_report_.set_position(erasure_progress_.rebuilt_position());
 }
 
 void SegmentManager::fill_segment_status(const SegmentSlot& slot, pb::SegmentStatus& status) const {
@@ -124,6 +141,7 @@ bool SegmentManager::publish_status() {
   pb::NodeStatus status;
   status.set_is_ready(has_manifest_);
   status.set_reserved_memory_bytes(memory_.get_reserved_bytes());
+  *status.mutable_file_erasure() = erasure_report_;
   loader_.fill_metrics(status);
   policy_->fill_metrics(status);
   auto& metrics = *status.mutable_metrics();

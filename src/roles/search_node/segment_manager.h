@@ -30,6 +30,7 @@ class SegmentManager {
                                                        Clock::duration interval);
   void run_reconciliations(const std::stop_token& stop_token);
   void apply_manifest(const std::shared_ptr<const pb::Manifest>& manifest);
+  void purge_erased_files();
   void fill_segment_status(const SegmentSlot& slot, pb::SegmentStatus& status) const;
   // Returns true if reported_segments_ has changed.
   bool publish_status();
@@ -46,6 +47,8 @@ class SegmentManager {
 
   // Only thread_ uses these.
   bool has_manifest_ = false;
+  pb::ErasureProgress erasure_progress_;
+  pb::ErasureReport erasure_report_;
   // The ID, readiness and evicted position of each segment in the last heartbeat request.
   std::vector<std::tuple<SegmentId, bool, std::uint64_t>> reported_segments_;
   MemoryBudget memory_;

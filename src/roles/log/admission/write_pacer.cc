@@ -68,9 +68,11 @@ auto get_capacity_key(const WriteCost& cost, Priority priority) {
 WriteCost estimate_write_cost(const pb::Write& write) {
   if (write.has_update_manifest()) return {};
   const std::uint64_t item_count = count_list_items(write.change_visibility());
+  const pb::Erasure& erasure = write.erase();
   const std::uint64_t work =
       count_positions(write) * (write.has_delete_merchants() ? kWorkPerMerchantDelete : 1) +
-      item_count / kListItemsPerWork;
+      item_count / kListItemsPerWork + erasure.image_ids_size() + erasure.product_ids_size() +
+      erasure.merchant_ids_size() * kWorkPerMerchantDelete;
   WriteCost cost{.work = std::min(work, ApplyBacklog::kMinWindow),
                  .priority = work <= kMaxSmallWriteWork ? Priority::kHigh : Priority::kMedium,
                  .is_upload = write.has_upload_images()};

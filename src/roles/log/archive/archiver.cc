@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "cluster/record/redaction.h"
 #include "roles/log/archive/commit_marker.h"
 
 namespace kestrel::log {
@@ -14,9 +15,7 @@ using archive::ChunkRange;
 bool ends_with_records(const pb::RecordList& chunk, const pb::RecordList& suffix) {
   return chunk.records_size() >= suffix.records_size() &&
          std::equal(suffix.records().rbegin(), suffix.records().rend(), chunk.records().rbegin(),
-                    [](const pb::Record& left, const pb::Record& right) {
-                      return left.SerializeAsString() == right.SerializeAsString();
-                    });
+                    record::are_same_record);
 }
 
 }  // namespace

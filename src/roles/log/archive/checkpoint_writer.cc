@@ -59,6 +59,12 @@ LogPosition CheckpointWriter::get_position() const {
   return counting ? counting->position : 0;
 }
 
+std::optional<std::string> CheckpointWriter::find_redacted_key(LogPosition position) const {
+  const auto counting = get_counting_checkpoint();
+  if (!counting || counting->redacted_position < position) return std::nullopt;
+  return counting->key;
+}
+
 std::shared_ptr<const CheckpointWriter::StoredCheckpoint>
 CheckpointWriter::get_counting_checkpoint() const {
   const std::uint64_t term = replica_.get_status().term;
@@ -77,6 +83,7 @@ bool CheckpointWriter::is_outdated(const StoredCheckpoint& checkpoint, Clock::ti
   const LogState state = state_machine_.get_summary().state;
   if (state.position > checkpoint.position && now >= checkpoint.time + kMaxCheckpointAge)
     return true;
+  if (state.manifest->erasure().rebuilt_position() > checkpoint.redacted_position) return true;
   if (state.manifest == compared_manifest_) return false;
   if (archive::list_checkpoint_needs(*state.manifest).SerializeAsString() !=
       checkpoint.needs.SerializeAsString()) {
@@ -119,7 +126,8 @@ Status CheckpointWriter::write_candidate(std::uint64_t term, Clock::time_point n
                        .position = captured.state.position,
                        .parts = {stored->parts().begin(), stored->parts().end()},
                        .needs = archive::list_checkpoint_needs(stored->manifest()),
-                       .time = now});
+                       .time = now,
+                       .redacted_position = stored->manifest().erasure().rebuilt_position()});
   next_scrub_time_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
   return {};
 }

@@ -28,6 +28,8 @@ class CheckpointWriter {
   // Both describe the checkpoint that counts, if this replica has written it in its current term.
   std::optional<pb::CheckpointNeeds> get_needs() const;
   LogPosition get_position() const;
+  // Returns that checkpoint's key, if it lacks the data of the erasures up to `position`.
+  std::optional<std::string> find_redacted_key(LogPosition position) const;
 
  private:
   struct StoredCheckpoint {
@@ -37,6 +39,7 @@ class CheckpointWriter {
     std::vector<pb::ObjectReference> parts;
     pb::CheckpointNeeds needs;
     Clock::time_point time;
+    LogPosition redacted_position = 0;  // ErasureProgress.rebuilt_position
   };
 
   std::shared_ptr<const StoredCheckpoint> get_counting_checkpoint() const;

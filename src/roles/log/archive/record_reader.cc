@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "cluster/record/redaction.h"
 #include "roles/log/archive/tail_cache.h"
 
 namespace kestrel::log {
@@ -9,6 +10,12 @@ namespace {
 
 void erase_records_through(LogPosition position, std::vector<pb::Record>& records) {
   std::erase_if(records, [&](const auto& record) { return record.last_position() <= position; });
+}
+
+std::vector<pb::Record> redact_records(const RecordIndex& index, std::vector<pb::Record> records) {
+  const record::ErasureSet erasures = index.get_erasures();
+  for (pb::Record& record : records) record::redact_record(erasures, record);
+  return records;
 }
 
 }  // namespace
@@ -96,7 +103,7 @@ Result<std::vector<pb::Record>> RecordReader::read_records_before_damage(
   append_entries(*block, block->first_entry_index(), entries).IgnoreError();
   std::vector<pb::Record> records = derive_first_records(*block, entries);
   erase_records_through(after_position, records);
-  return records;
+  return redact_records(index_, std::move(records));
 }
 
 Result<TimeMs> RecordReader::find_archived_min_time_ms(std::span<const pb::Record> records) const {
@@ -147,7 +154,7 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
       return entries.status();
   }
   erase_records_through(after_position, records);
-  return records;
+  return redact_records(index_, std::move(records));
 }
 
 Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_position) const {
@@ -178,12 +185,13 @@ Result<std::vector<pb::Record>> RecordReader::read_archived_records(
     if (size_bytes >= kMaxResponseBytes) break;
   }
   ASSIGN_OR_RETURN(const auto conflict, find_conflict(*chunk, {last_position, after_position}));
-  if (!conflict) return records;
-  std::erase_if(records, [&](const pb::Record& record) {
-    return record.first_position() >= conflict->first_position;
-  });
-  if (records.empty()) return conflict->error;
-  return records;
+  if (conflict) {
+    std::erase_if(records, [&](const pb::Record& record) {
+      return record.first_position() >= conflict->first_position;
+    });
+    if (records.empty()) return conflict->error;
+  }
+  return redact_records(index_, std::move(records));
 }
 
 Result<std::optional<archive::RecordConflict>> RecordReader::find_conflict(

@@ -34,6 +34,15 @@ void TailCache::add_records(std::span<pb::Record> records, LogPosition position)
   }
 }
 
+void TailCache::evict_records_before(LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  for (; !records_.empty() && records_.front()->get_last_position() < position;
+       records_.pop_front()) {
+    size_bytes_ -= records_.front()->get_memory_bytes();
+    evicted_position_ = records_.front()->get_last_position();
+  }
+}
+
 void TailCache::read_records(pb::ReadRecordsRequest request, VectorSelection selection,
                              Responder respond) {
   {

@@ -28,6 +28,9 @@ class TailCache {
   // `records` end at `position`, and lose their vectors. A gap before them empties the cache.
   void add_records(std::span<pb::Record> records, LogPosition position);
 
+  // Removes the records before `position`, whose readers then get them redacted from the files.
+  void evict_records_before(LogPosition position);
+
   // Responds when a record is available or after request.wait_ms, possibly inside this call.
   // Responds with kOutOfRange if the first record has left the cache.
   void read_records(pb::ReadRecordsRequest request, VectorSelection selection, Responder respond);

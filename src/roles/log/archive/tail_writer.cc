@@ -98,6 +98,12 @@ Result<bool> TailWriter::advance_session(Session& session, LogPosition position,
   } else if (now >= session.next_head_check_time) {
     RETURN_IF_ERROR(check_store(session, now));
   }
+  // A deposed leader's put, or one that has timed out, may have arrived since the last listing.
+  if (now >= session.next_listing_time) {
+    ASSIGN_OR_RETURN(const auto keys, archive::list_tail_keys(*store_));
+    session.keys.insert(keys.begin(), keys.end());
+    session.next_listing_time = now + std::chrono::seconds(settings_.log_scrub_interval_s);
+  }
   RETURN_IF_ERROR(delete_chunked_objects(session, now));
   if (session.keys.size() <= 1) session.next_compaction_time = now + kMaxTailAge;
   const bool is_compaction_due =

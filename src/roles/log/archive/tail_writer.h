@@ -40,6 +40,7 @@ class TailWriter {
     std::optional<archive::TailKey> head;  // Once this session has written one.
     Deadline next_write_time;
     Deadline next_head_check_time;
+    Deadline next_listing_time;
     Deadline next_chunk_read_time;
     Deadline next_compaction_time;
   };

@@ -83,6 +83,11 @@ struct UnreadableEntry {
   bool is_loss_accepted = false;
 };
 
+struct RedactionStatus {
+  std::uint64_t id = 0;  // Of the last Redaction that every file of the replica reflects, or 0.
+  std::string problem;   // Why a later one cannot end. May be empty.
+};
+
 struct ReplicaStatus {
   bool is_recovering = true;
   // True once this replica leads and has applied an entry of its own term.
@@ -109,6 +114,7 @@ struct ReplicaStatus {
   // The highest first index that this replica has, or that a peer has reported.
   EntryIndex max_first_index = 1;
   UnreadableEntry unreadable_entry;
+  RedactionStatus redaction;
   EntryIndex applied_index = 0;
   EntryIndex commit_index = 0;
   EntryIndex snapshot_index = 0;

@@ -1,5 +1,6 @@
 #include "roles/log/replica/segment_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <limits>
@@ -322,6 +323,9 @@ Status SegmentStore::fill_later_ranges(
 }
 
 Status SegmentStore::overwrite_entries_at(Location location, const raft::Entries& entries) {
+  const absl::Cleanup record_change = [this, index = location.index] {
+    record_fetched_entries(index);
+  };
   for (auto entry = entries.begin(); entry != entries.end();) {
     if (entry != entries.begin()) location = {(*entry)->index(), (*entry)->index(), 0};
     std::string bytes;
@@ -413,6 +417,7 @@ Status SegmentStore::prepend_segments(SegmentStore& source) {
     const std::lock_guard lock(mutex_);
     segments_[segment] = size;
   }
+  record_fetched_entries(get_first_index());
   return forbid_retry(source.remove_files());
 }
 

@@ -14,6 +14,7 @@
 #include "roles/log/raft/types.h"
 #include "roles/log/replica/frame.h"
 #include "roles/log/replica/indexed_files.h"
+#include "roles/log/replica/state_machine.h"
 #include "roles/log/replica/sync_marker.h"
 
 namespace kestrel::replica {
@@ -36,6 +37,21 @@ struct LogGap : DamagedRange {
   // True if a power loss during one append explains every range: each has a sector of zeros, and
   // lies in the last segment among the entries that are not known to have been synced.
   bool may_be_torn = false;
+};
+
+struct SegmentCopy {
+  enum Outcome {
+    kUnchanged,  // No command has changed, so no copy was written.
+    kActive,     // A command has changed, but the segment must be closed first.
+    kWritten,    // The copy is durable, and was read back.
+  };
+
+  Outcome outcome = kUnchanged;
+  // It holds the entries [segment, end_index).
+  raft::Index segment = 0;
+  raft::Index end_index = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t change_count = 0;  // Of the store, before the segment was read.
 };
 
 class SegmentStore {
@@ -81,6 +97,18 @@ class SegmentStore {
   // Removes the files, those of an earlier process too. Only reset_entries is allowed afterwards.
   Status remove_files();
 
+  // Copies a segment with edited commands, whose entries keep their offsets. One other thread at a
+  // time may call it. Returns kAborted if the log changes meanwhile, and kDataLoss for any damage.
+  Result<SegmentCopy> copy_segment(raft::Index segment, const CommandEditor& edit_command);
+  // Begins a new segment if `segment` is the active one. Only kResourceExhausted may be retried.
+  Status close_segment(raft::Index segment);
+  // Replaces the segment by its copy. Returns kAborted, and changes nothing, if that is outdated.
+  // No other failure may be retried.
+  Status adopt_copy(const SegmentCopy& copy);
+  Path get_copy_path() const { return files_.directory / "copy.tmp"; }
+  // Returns and forgets the first entry that was rewritten or prepended, which came from a peer.
+  std::optional<raft::Index> take_first_fetched_index();
+
   // Returns a non-empty prefix of [first_index, last_index] of about `max_bytes`. Returns
   // kOutOfRange if `first_index` is not stored, and kDataLoss if it cannot be read.
   Result<raft::Entries> read_entries(raft::Index first_index, raft::Index last_index,
@@ -96,6 +124,7 @@ class SegmentStore {
   raft::Index get_first_index() const;
   // The first index of the segment that holds `index`, or of the nearest one.
   raft::Index find_segment(raft::Index index) const;
+  std::optional<raft::Index> find_next_segment(raft::Index segment) const;
   // Returns kDataLoss if a segment's file was deleted by someone else.
   Status check_files_exist() const;
   std::uint64_t get_total_bytes() const;
@@ -124,6 +153,9 @@ class SegmentStore {
     bool has_only_torn_ranges = true;
   };
 
+  // Rises whenever a stored entry may change.
+  std::uint64_t count_changes() const { return truncation_count_ + fetch_count_; }
+  void record_fetched_entries(raft::Index first_index);
   Result<bool> ends_with_entry(raft::Index segment, raft::Index index) const;
   Status scan_segment(raft::Index segment, Scan& scan);
   // Whether [first_offset, end_offset) has zeros from its start, or a sector's, to a sector's end.
@@ -184,6 +216,8 @@ class SegmentStore {
   std::vector<raft::Index> unchecked_term_starts_;
   Location end_;
   std::atomic<std::uint64_t> truncation_count_ = 0;
+  std::atomic<std::uint64_t> fetch_count_ = 0;
+  std::optional<raft::Index> first_fetched_index_;
   std::atomic<bool> has_seen_command_ = false;
   raft::Index damaged_index_ = 0;
   raft::Index requested_index_ = 0;  // By the read that failed at damaged_index_.

@@ -59,7 +59,7 @@ Status Snapshotter::finish_installation(raft::Index index) {
   is_installing_ = false;
   snapshot_index_ = index;
   // A state that was captured before is obsolete.
-  captured_snapshot_ = nullptr;
+  is_snapshot_required_ |= std::exchange(captured_snapshot_, nullptr) != nullptr;
   return applier_.restore_snapshot(index);
 }
 
@@ -79,6 +79,7 @@ void Snapshotter::take_snapshot() {
     // A requirement that arises from here on needs a later state.
     is_snapshot_required_ = false;
     captured_snapshot_ = applier_.capture_snapshot();
+    ++capture_count_;
     captured_index_ = applier_.get_applied_index();
     applied_bytes_at_snapshot_ = applier_.get_applied_bytes();
   }
@@ -101,6 +102,7 @@ void Snapshotter::take_snapshot() {
         }
         snapshot_index_ = std::max(snapshot_index_, captured_index_);
         snapshot_bytes_ = *size;
+        stored_capture_ = capture_count_;
       });
 }
 

@@ -16,6 +16,13 @@ class Snapshotter {
   void run_jobs(raft::Index trim_index);
   // Takes a snapshot even if the interval has not passed.
   void require_snapshot() { is_snapshot_required_ = true; }
+  // Like require_snapshot. Returns the argument of has_taken_snapshot.
+  std::uint64_t request_snapshot() {
+    require_snapshot();
+    return capture_count_ + 1;
+  }
+  // Whether the only stored snapshot was captured after that request.
+  bool has_taken_snapshot(std::uint64_t request) const { return stored_capture_ >= request; }
   // Stops serving the entries that a peer has trimmed, because `damaged_index` is among them and
   // cannot be repaired. Readers then use the archive, and followers the snapshot.
   void abandon_archived_entries(raft::Index damaged_index);
@@ -29,6 +36,8 @@ class Snapshotter {
 
   // True while consensus has adopted a snapshot that the files and the state machine have not.
   bool is_installing() const { return is_installing_; }
+  // True while a peer's snapshot is being downloaded or installed.
+  bool is_fetching() const { return is_installing_ || !context_.jobs.is_due(fetch_job_); }
   raft::Index get_snapshot_index() const { return snapshot_index_; }
 
  private:
@@ -59,6 +68,9 @@ class Snapshotter {
   // A captured state whose last entry is not yet on the local disk.
   SnapshotWriter captured_snapshot_;
   raft::Index captured_index_ = 0;
+  // Numbers the captured states from 1.
+  std::uint64_t capture_count_ = 0;
+  std::uint64_t stored_capture_ = 0;
   Job snapshot_job_, fetch_job_, trim_job_;
 };
 

@@ -32,6 +32,16 @@ using BlockSink = std::function<Status(std::string_view block)>;
 using BlockSource = std::function<Result<std::optional<std::string>>()>;
 using SnapshotWriter = std::function<Status(const BlockSink&)>;
 
+// Changes the command of the entry `index`, but not its size. Runs on any thread.
+using CommandEditor = std::function<Status(EntryIndex index, std::string& command)>;
+
+// Data that must leave the stored commands. A redacted command must have the outcome of the
+// original, and a snapshot that is captured later must lack the data.
+struct Redaction {
+  std::uint64_t id = 0;  // 0 if there is none. One with a higher ID includes the others.
+  CommandEditor redact_command;
+};
+
 // Must be deterministic. Every method runs on the replica's event loop.
 class StateMachine {
  public:
@@ -55,6 +65,8 @@ class StateMachine {
   virtual std::uint32_t get_required_feature_level() const { return 0; }
   // The time of the last record, if records are identified by their time. Otherwise 0.
   virtual TimeMs get_identifying_time_ms() const { return 0; }
+  // Concerns only entries that are applied. Must be quick.
+  virtual Redaction get_redaction() const { return {}; }
 };
 
 }  // namespace kestrel::replica

@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "cluster/record/redaction.h"
+
 namespace kestrel::log {
 namespace {
 
@@ -70,6 +72,28 @@ ProductHistory decode_history(std::string_view& bytes) {
 }
 
 }  // namespace
+
+void redact_attribute_versions(pb::AttributeVersionBlock& block,
+                               absl::FunctionRef<bool(ProductId, std::size_t)> is_erased) {
+  std::string& entries = *block.mutable_entries();
+  for (std::string_view rest = entries; !rest.empty();) {
+    const std::size_t offset = entries.size() - rest.size();
+    ProductHistory history = decode_history(rest);
+    if (!is_erased(history.product_id, offset)) continue;
+    for (auto& [attribute, item] : history.values) record::redact_value(item.value);
+    std::ranges::copy(encode_history(history), entries.data() + offset);
+  }
+}
+
+void AttributeVersions::erase_values(ProductId product_id) {
+  const std::optional<std::uint64_t> version = find_version(product_id);
+  if (!version) return;
+  for (Generation& generation : generations_) {
+    if (generation.offsets.contains(product_id))
+      generation.erased_ends[product_id] = generation.entries->size();
+  }
+  append_entry(product_id, encode_history({product_id, *version}));
+}
 
 void AttributeVersions::advance_time(TimeMs time_ms) {
   elapsed_ms_ += std::clamp<TimeMs>(time_ms - log_time_ms_, 0, kMaxAttributeTimeStepMs);
@@ -153,7 +177,8 @@ SnapshotPart AttributeVersions::capture_snapshot() const {
     const bool is_open = &generation == &generations_.back();
     copies.push_back(
         {generation.first_time_ms, generation.last_time_ms,
-         is_open ? std::make_shared<std::string>(*generation.entries) : generation.entries});
+         is_open ? std::make_shared<std::string>(*generation.entries) : generation.entries,
+         /*offsets=*/{}, generation.erased_ends});
   }
   return [copies = std::move(copies), elapsed_ms = elapsed_ms_,
           log_time_ms = log_time_ms_](const SnapshotSink& sink) {
@@ -168,6 +193,13 @@ SnapshotPart AttributeVersions::capture_snapshot() const {
         part.set_first_time_ms(generation.first_time_ms);
         part.set_last_time_ms(generation.last_time_ms);
         part.set_entries(start.data(), start.size() - rest.size());
+        if (!generation.erased_ends.empty()) {
+          const std::size_t first_offset = generation.entries->size() - start.size();
+          redact_attribute_versions(part, [&](ProductId product_id, std::size_t offset) {
+            const auto end = generation.erased_ends.find(product_id);
+            return end != generation.erased_ends.end() && first_offset + offset < end->second;
+          });
+        }
         part.set_elapsed_ms(elapsed_ms);
         part.set_log_time_ms(log_time_ms);
         RETURN_IF_ERROR(sink(std::move(block)));

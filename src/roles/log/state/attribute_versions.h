@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -13,6 +14,10 @@ namespace kestrel::log {
 
 // About 26 million changes of one attribute.
 inline constexpr std::size_t kMaxAttributeVersionBytes = 1 << 30;
+
+// Redacts the values of the entries for which is_erased(product_id, offset in the block) holds.
+void redact_attribute_versions(pb::AttributeVersionBlock& block,
+                               absl::FunctionRef<bool(ProductId, std::size_t)> is_erased);
 
 // Holds each product's highest version, and the last value of each attribute that a versioned
 // change has named, which a late replacement must keep. Entries are appended to generations. A
@@ -28,6 +33,8 @@ class AttributeVersions {
   // `images_version` is the version of the product's images, if any. A replacement must exceed it,
   // so the values of versions up to it are dropped.
   void add_change(const pb::AttributeChange& change, std::optional<std::uint64_t> images_version);
+  // Forgets the product's values, but not its version. Later snapshots have them redacted.
+  void erase_values(ProductId product_id);
 
   std::optional<std::uint64_t> find_version(ProductId product_id) const;
   // Returns what changes with a version above `version` have set and unset.
@@ -50,6 +57,8 @@ class AttributeVersions {
     // Immutable once a later generation exists, so that snapshots share it.
     std::shared_ptr<std::string> entries = std::make_shared<std::string>();
     absl::flat_hash_map<ProductId, std::uint32_t> offsets;  // Of each product's last entry.
+    // The entries of each product before this offset hold erased values.
+    absl::flat_hash_map<ProductId, std::uint32_t> erased_ends;
 
     std::size_t get_memory_bytes() const { return entries->size() + 24 * offsets.size(); }
   };

@@ -11,6 +11,7 @@
 #include "cluster/record/row_overrides.h"
 #include "cluster/record/versions.h"
 #include "roles/log/state/attribute_writes.h"
+#include "roles/log/state/command_redaction.h"
 #include "roles/log/state/kept_image_check.h"
 #include "roles/log/state/level_3_rules.h"
 
@@ -67,16 +68,35 @@ LogState compute_rules(const StateSummary& summary) {
   return state;
 }
 
-replica::SnapshotWriter make_snapshot_writer(std::vector<SnapshotPart> parts, bool is_open) {
-  return [parts = std::move(parts), is_open](const replica::BlockSink& sink) {
+// `checkpoint_position` is 0 for a snapshot.
+replica::SnapshotWriter make_snapshot_writer(std::vector<SnapshotPart> parts,
+                                             const record::ErasureSet& erasures, bool is_open,
+                                             LogPosition checkpoint_position = 0) {
+  return [=, parts = std::move(parts)](const replica::BlockSink& sink) {
     for (const SnapshotPart& write_part : parts) {
       RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
         block.set_format_version(kSnapshotFormatVersion);
         block.set_is_open(is_open);
+        block.set_checkpoint_position(checkpoint_position);
+        redact_snapshot_block(erasures, block);
+        // Entry indexes mean nothing to the log that adopts a checkpoint.
+        for (pb::StoredErasure& stored : *block.mutable_erasures()) {
+          if (checkpoint_position > 0) stored.clear_entry_index();
+        }
         return sink(block.SerializeAsString());
       }));
     }
     return Status();
+  };
+}
+
+SnapshotPart capture_erasures(const record::ErasureSet& erasures) {
+  constexpr std::size_t kErasuresPerBlock = 100;
+  return [erasures](const SnapshotSink& sink) {
+    const auto add_erasure = [](const auto& stored, auto& block) {
+      *block.add_erasures() = stored;
+    };
+    return make_snapshot_part(erasures.list_erasures(), kErasuresPerBlock, add_erasure)(sink);
   };
 }
 
@@ -120,6 +140,7 @@ pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message
 std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
   if (entry.command.empty()) return {};
   entry_term_ = entry.term;
+  entry_index_ = entry.index;
   requests_.expire_requests(entry.time_ms, entry.index);
   if (get_required_feature_level() >= manifest::kTimeJumpLevel) keys_.skip_time_jump(entry.time_ms);
   keys_.expire_keys(entry.time_ms);
@@ -210,7 +231,9 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
   if (const Status status = record::check_kept_images(write.upload_images()); !status.ok())
     return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
   pb::AppendResponse response;
-  if (!write.versions().empty()) {
+  if (write.has_erase()) {
+    response = apply_erasure(write.erase(), time_ms);
+  } else if (!write.versions().empty()) {
     response = apply_versioned_write(std::move(write), time_ms);
   } else if (record::find_attribute_changes(write) != nullptr && !write.has_import_origin()) {
     response = apply_attribute_changes(std::move(write), time_ms);
@@ -243,6 +266,8 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
   if (write.has_upload_images()) {
     *entry_edit_.mutable_newer_attributes() = attribute_versions_.list_newer_values(
         write.upload_images().product_ids(0), write.versions(0));
+    if (!entry_edit_.newer_attributes().empty())
+      entry_edit_.set_product_id(write.upload_images().product_ids(0));
     record::keep_newer_attributes(entry_edit_.newer_attributes(), write);
   }
   const bool may_scan = write.has_delete_merchants() && scans_merchants();
@@ -340,6 +365,14 @@ pb::AppendResponse LogStateMachine::apply_scan_page(pb::Write write, TimeMs time
   entry_edit_.set_spared_images(record::encode_spared_images(*are_spared));
   record::remove_spared_images(entry_edit_.spared_images(), write);
   return apply_write(std::move(write), time_ms);
+}
+
+// None of its writes has a version or an import_origin, so none is rejected.
+pb::AppendResponse LogStateMachine::apply_erasure(const pb::Erasure& erasure, TimeMs time_ms) {
+  pb::AppendResponse response;
+  for (pb::Write& part : record::split_erasure(erasure))
+    response = apply_write(std::move(part), time_ms);
+  return response;
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
@@ -587,11 +620,33 @@ Status LogStateMachine::commit_record(pb::Record record) {
     attribute_versions_.add_change(change, versions_.find_product_version(change.id()));
   if (pending_import_id != state_.manifest->pending_import().id()) scans_.clear_scans();
   scans_.add_record(record, versions_);
+  if (write.has_erase()) add_erasure(record);
   entry_records_->push_back(std::move(record));
   return {};
 }
 
+void LogStateMachine::add_erasure(const pb::Record& record) {
+  pb::StoredErasure stored;
+  stored.set_position(record.last_position());
+  // No write precedes a restored record.
+  if (is_open_) stored.set_entry_index(entry_index_);
+  *stored.mutable_erasure() = record.write().erase();
+  erasures_.add_erasure(std::move(stored));
+  for (const ProductId product_id : record.write().erase().product_ids())
+    attribute_versions_.erase_values(product_id);
+}
+
+replica::Redaction LogStateMachine::get_redaction() const {
+  return {erasures_.get_active_position(), std::bind_front(redact_command, erasures_)};
+}
+
 void LogStateMachine::publish_changes() {
+  // Whoever sees the new manifest must get redacted records.
+  if (const LogPosition position = state_.manifest->erasure().rebuilt_position();
+      position != erasures_.get_active_position()) {
+    erasures_.set_active_position(position);
+    index_.set_erasures(erasures_);
+  }
   {
     const std::lock_guard lock(mutex_);
     if (computed_state_ || (summary_.staged_rules && !staged_rules_)) {
@@ -656,6 +711,7 @@ std::vector<SnapshotPart> LogStateMachine::capture_record_state() const {
   if (get_required_feature_level() >= manifest::kImportLevel) {
     parts.push_back(overrides_.capture_snapshot());
   }
+  parts.push_back(capture_erasures(erasures_));
   parts.push_back(attribute_versions_.capture_snapshot());
   parts.push_back(versions_.capture_snapshot());
   if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
@@ -663,7 +719,8 @@ std::vector<SnapshotPart> LogStateMachine::capture_record_state() const {
 }
 
 CapturedCheckpoint LogStateMachine::capture_checkpoint() const {
-  return {state_, make_snapshot_writer(capture_record_state(), /*is_open=*/false)};
+  return {state_, make_snapshot_writer(capture_record_state(), erasures_,
+                                       /*is_open=*/false, state_.position)};
 }
 
 replica::SnapshotWriter LogStateMachine::capture_snapshot() {
@@ -675,7 +732,7 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   parts.push_back(make_snapshot_part(restored_parts_, 1, [](const std::string& data, auto& block) {
     block.add_restored_parts(data);
   }));
-  return make_snapshot_writer(std::move(parts), is_open_);
+  return make_snapshot_writer(std::move(parts), erasures_, is_open_);
 }
 
 Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
@@ -684,6 +741,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   requests_ = {};
   keys_ = {};
   scans_.clear_scans();
+  erasures_ = {};
   versions_.clear_versions();
   attribute_versions_.clear_versions();
   const VersionTable empty_versions = versions_;
@@ -714,6 +772,8 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (std::string& data : *block.mutable_restored_parts())
       restored_parts_.push_back(std::make_shared<std::string>(std::move(data)));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
+    for (pb::StoredErasure& stored : *block.mutable_erasures())
+      erasures_.add_erasure(std::move(stored));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
     if (block.has_merchant_scans()) scans_.restore_block(block.merchant_scans());
     if (block.has_attribute_versions())

@@ -73,6 +73,7 @@ class LogStateMachine final : public replica::StateMachine {
     return state_.manifest->feature_level();
   }
   TimeMs get_identifying_time_ms() const override { return state_.term == 0 ? state_.time_ms : 0; }
+  replica::Redaction get_redaction() const override;
 
   // Returns the response that a repeated request ID or idempotency key determines, if any.
   std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;
@@ -97,6 +98,7 @@ class LogStateMachine final : public replica::StateMachine {
   // Requires a versioned deletion of merchants without stale items.
   pb::AppendResponse apply_merchant_deletion(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_scan_page(pb::Write write, TimeMs time_ms);
+  pb::AppendResponse apply_erasure(const pb::Erasure& erasure, TimeMs time_ms);
   // Each returns the rejection, if any.
   std::optional<pb::AppendResponse> check_product_owners(const pb::Write& write) const;
   std::optional<pb::AppendResponse> check_revoked_keys(const pb::LogCommand& command) const;
@@ -113,6 +115,7 @@ class LogStateMachine final : public replica::StateMachine {
   LogPosition get_max_saved_position(const pb::Record& record) const;
   void advance_version_time(TimeMs time_ms);
   Status commit_record(pb::Record record);
+  void add_erasure(const pb::Record& record);
   void publish_changes();
   // Whatever a record changes must be among these parts, or a checkpoint would lack it.
   std::vector<SnapshotPart> capture_record_state() const;
@@ -133,6 +136,7 @@ class LogStateMachine final : public replica::StateMachine {
   VersionTable versions_;
   AttributeVersions attribute_versions_;
   MerchantScans scans_;
+  record::ErasureSet erasures_;
   RecordIndex index_;
   archive::StateBlockReader::Parts restored_parts_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
@@ -140,6 +144,7 @@ class LogStateMachine final : public replica::StateMachine {
       std::make_shared<std::vector<pb::Record>>();
   pb::EntryEdit entry_edit_;
   std::uint64_t entry_term_ = 0;
+  replica::EntryIndex entry_index_ = 0;
 
   mutable std::mutex compute_mutex_;  // Serializes compute_state. Locked before mutex_.
   mutable std::mutex mutex_;          // Guards the fields below.

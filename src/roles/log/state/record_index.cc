@@ -7,6 +7,7 @@
 #include "cluster/record/import_overrides.h"
 #include "cluster/record/kept_images.h"
 #include "cluster/record/merchant_scan.h"
+#include "cluster/record/redaction.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::log {
@@ -49,8 +50,14 @@ bool matches_checksum(const pb::IndexBlock& block, const pb::Record& record) {
          std::ranges::count(block.record_checksums(), compute_record_checksum(record)) > 0;
 }
 
+// Either the record or the command of its checksum may then be redacted.
+bool has_erased_data(const record::ErasureSet& erasures, pb::Record record) {
+  return record.is_redacted() || record::redact_record(erasures, record);
+}
+
 // Returns the writes of the entry's records.
 std::vector<pb::Write> apply_entry_edit(const pb::EntryEdit& edit, pb::Write write) {
+  if (write.has_erase()) return record::split_erasure(write.erase());
   if (write.has_scan_page()) record::remove_spared_images(edit.spared_images(), write);
   record::remove_stale_items(std::span(edit.stale_indexes().data(), edit.stale_indexes_size()),
                              write);
@@ -77,7 +84,7 @@ std::vector<pb::Write> apply_entry_edit(const pb::EntryEdit& edit, pb::Write wri
 
 std::uint64_t count_positions(const pb::Write& write) {
   if (write.has_update_manifest()) return write.update_manifest().reserved_position_count() + 1;
-  if (write.has_declare_attributes()) return 1;
+  if (write.has_declare_attributes() || write.has_erase()) return 1;
   if (const auto* changes = record::find_attribute_changes(write)) return changes->changes_size();
   // The fields that the oneof does not hold are empty.
   return write.upload_images().image_ids_size() + write.delete_images().ids_size() +
@@ -274,7 +281,17 @@ bool RecordIndex::matches_record(const pb::Record& record) const {
          record.time_ms() >= block->previous_time_ms() &&
          record.time_ms() <= block->last_time_ms() &&
          record.term() == find_term(*block, record.first_position()) &&
-         matches_checksum(*block, record);
+         (matches_checksum(*block, record) || has_erased_data(get_erasures(), record));
+}
+
+record::ErasureSet RecordIndex::get_erasures() const {
+  const std::lock_guard lock(mutex_);
+  return erasures_;
+}
+
+void RecordIndex::set_erasures(record::ErasureSet erasures) {
+  const std::lock_guard lock(mutex_);
+  std::swap(erasures_, erasures);
 }
 
 pb::RecordHistory RecordIndex::get_history(LogPosition last_position) const {

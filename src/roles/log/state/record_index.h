@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/record/erasure_set.h"
 #include "roles/log/replica/state_machine.h"
 #include "roles/log/state/snapshot_sink.h"
 
@@ -81,6 +82,10 @@ class RecordIndex {
   replica::EntryIndex find_first_required_entry(LogPosition position,
                                                 replica::EntryIndex next_index) const;
 
+  // Whoever derives a record, or reads it from the archive, must redact it with these.
+  record::ErasureSet get_erasures() const;
+  void set_erasures(record::ErasureSet erasures);
+
   SnapshotPart capture_snapshot() const;
   // `restored_history` is that of the checkpoint that the log began with. It has no blocks.
   void replace_blocks(std::vector<pb::IndexBlock> blocks, std::uint64_t uploaded_image_count,
@@ -99,6 +104,7 @@ class RecordIndex {
   std::uint64_t uploaded_image_count_ = 0;               // Of the last record.
   pb::RecordHistory restored_history_;
   pb::RecordHistory history_;  // Of all records. Has no last_position.
+  record::ErasureSet erasures_;
 };
 
 }  // namespace kestrel::log

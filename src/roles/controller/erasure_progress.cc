@@ -1,0 +1,75 @@
+#include "roles/controller/erasure_progress.h"
+
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/retention.h"
+
+namespace kestrel::controller {
+namespace {
+
+// No read may precede an erasure whose records are redacted. Gateways lag by at most 4 s.
+constexpr TimeMs kMinRedactionDelayMs = 5000;
+// A batch rebuilds every row. 3B rows then have at most one batch a day.
+constexpr std::uint64_t kRowsPerBatchIntervalMs = 35;
+
+TimeMs compute_batch_interval_ms(const pb::Manifest& manifest) {
+  std::uint64_t row_count = 0;
+  for (const Tier tier : kTiers) {
+    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions())
+      row_count += manifest::count_built_rows(partition);
+  }
+  return static_cast<TimeMs>(row_count / kRowsPerBatchIntervalMs);
+}
+
+void start_batch(LogPosition position, TimeMs time_ms, pb::Manifest& next) {
+  pb::ErasureProgress& progress = *next.mutable_erasure();
+  if (position <= progress.batch_position() ||
+      progress.rebuilt_position() < progress.batch_position() ||
+      time_ms < progress.batch_time_ms() + compute_batch_interval_ms(next)) {
+    return;
+  }
+  progress.set_batch_position(position);
+  progress.set_batch_time_ms(time_ms);
+  next.set_refresh_position(std::max(next.refresh_position(), position));
+}
+
+void finish_rebuilds(TimeMs time_ms, pb::Manifest& next) {
+  pb::ErasureProgress& progress = *next.mutable_erasure();
+  if (progress.rebuilt_position() == progress.batch_position() ||
+      time_ms < progress.batch_time_ms() + kMinRedactionDelayMs ||
+      !summary::list_unrebuilt_parts(next, progress.batch_position()).empty()) {
+    return;
+  }
+  pb::Manifest unpinned = next;
+  unpinned.clear_pins();
+  const std::set<std::uint64_t> build_ids = manifest::list_needed_build_ids(unpinned);
+  progress.set_rebuilt_position(progress.batch_position());
+  progress.set_last_build_id(next.last_id());
+  progress.mutable_clean_build_ids()->Assign(build_ids.begin(), build_ids.end());
+}
+
+void finish_purge(const summary::ErasureView& view, pb::ErasureProgress& progress) {
+  if (const LogPosition position = progress.purged_position();
+      position > progress.done_position()) {
+    // A log replica may have repaired an entry from a peer that had not redacted it.
+    if (summary::list_unpurged_nodes(view, position).empty() &&
+        summary::list_unpurged_objects(view, position).empty()) {
+      progress.set_done_position(position);
+    }
+  } else if (summary::list_unpurged_nodes(view, progress.rebuilt_position()).empty()) {
+    progress.set_purged_position(progress.rebuilt_position());
+  }
+}
+
+}  // namespace
+
+bool advance_erasures(const log_client::ErasureRequests& requests, const summary::ErasureView& view,
+                      pb::Manifest& next) {
+  if (requests.empty()) return false;
+  const TimeMs time_ms = view.cluster.log_time_ms();
+  finish_purge(view, *next.mutable_erasure());
+  finish_rebuilds(time_ms, next);
+  start_batch(requests.rbegin()->position(), time_ms, next);
+  return next.erasure().SerializeAsString() != view.manifest.erasure().SerializeAsString();
+}
+
+}  // namespace kestrel::controller
