@@ -72,7 +72,8 @@ class LeaderService {
   RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.
   // Computes the exact growth of writes near the limit of the rules.
   WorkerPool rule_workers_{"log-rules", /*thread_count=*/1, /*queue_limit=*/8};
-  WorkerPool store_workers_{"log-objects", /*thread_count=*/4, /*queue_limit=*/64};
+  // A check makes several requests in turn, which take seconds while many builders load the store.
+  WorkerPool store_workers_{"log-objects", /*thread_count=*/32, /*queue_limit=*/64};
 };
 
 }  // namespace kestrel::log

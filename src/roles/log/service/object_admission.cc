@@ -20,14 +20,21 @@ ObjectAdmission::Keys ObjectAdmission::list_unverified_keys(const pb::Manifest& 
   const auto next = manifest::expand_update(current, write.update_manifest());
   if (!next.ok()) return {};
   Keys keys = manifest::list_written_keys(current, **next);
+  remove_verified_keys(keys);
+  return keys;
+}
+
+void ObjectAdmission::remove_verified_keys(Keys& keys) const {
   const MutexLock lock(mutex_);
   for (auto key = keys.begin(); key != keys.end();) {
     key = verified_keys_.contains(*key) ? keys.erase(key) : std::next(key);
   }
-  return keys;
 }
 
-std::optional<pb::AppendResponse> ObjectAdmission::verify_keys(const Keys& keys) {
+std::optional<pb::AppendResponse> ObjectAdmission::verify_keys(Keys keys) {
+  // Retries of one update may have waited behind its first attempt.
+  remove_verified_keys(keys);
+  if (keys.empty()) return std::nullopt;
   const std::string& first_key = *keys.begin();
   const std::string prefix(first_key.begin(), std::ranges::mismatch(first_key, *keys.rbegin()).in1);
   const auto objects = list_current_objects(prefix);

@@ -23,10 +23,11 @@ class ObjectAdmission {
   // Returns the keys that `write` adds to `current`, and that verify_keys has not accepted.
   Keys list_unverified_keys(const pb::Manifest& current, const pb::Write& write) const;
   // Blocks on the store. The rejection is APPEND_OUTCOME_INVALID if the current store lacks a key,
-  // and APPEND_OUTCOME_UPLOAD_LIMIT while the store is outdated or fails. `keys` is not empty.
-  std::optional<pb::AppendResponse> verify_keys(const Keys& keys);
+  // and APPEND_OUTCOME_UPLOAD_LIMIT while the store is outdated or fails.
+  std::optional<pb::AppendResponse> verify_keys(Keys keys);
 
  private:
+  void remove_verified_keys(Keys& keys) const;
   Result<std::vector<store::ObjectInfo>> list_current_objects(const std::string& prefix);
 
   store::ObjectStore& store_;

@@ -52,6 +52,13 @@ TEST_F(ObjectAdmissionTest, RetryAfterAConflictNeedsNoStore) {
   EXPECT_THAT(admission.list_unverified_keys(current, write), testing::IsEmpty());
 }
 
+TEST_F(ObjectAdmissionTest, RetryThatWaitedBehindItsFirstAttemptNeedsNoStore) {
+  EXPECT_EQ(verify_output(), pb::APPEND_OUTCOME_ACCEPTED);
+  check_count = 0;
+  EXPECT_EQ(verify_output(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_EQ(check_count, 0);
+}
+
 TEST_F(ObjectAdmissionTest, MissingObjectIsInvalid) {
   ASSERT_OK(store->delete_object(*keys.rbegin()));
   EXPECT_EQ(verify_output(), pb::APPEND_OUTCOME_INVALID);
