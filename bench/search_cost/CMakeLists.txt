@@ -1,4 +1,4 @@
-kestrel_add_library(search_cost DEPENDS kestrel_cold kestrel_dataset kestrel_hot)
+kestrel_add_library(search_cost DEPENDS kestrel_dataset kestrel_index_attributes)
 
 add_executable(search_cost_benchmark main.cc)
 target_link_libraries(search_cost_benchmark PRIVATE kestrel_search_cost CLI11::CLI11)

@@ -5,7 +5,8 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "index/cold/search/cold_segment.h"
+#include "index/attributes/cold_attributes.h"
+#include "index/attributes/hot_attributes.h"
 #include "index/columns/store_file.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
@@ -79,6 +80,11 @@ Result<RowAttributes> RowAttributes::create(const index::SegmentIndex& index, bo
   }
   auto store = std::make_unique<columns::AttributeStore>(ids.size());
   RETURN_IF_ERROR(columns::load_store(columns::encode_store(built, 0), *store));
+  if (is_cold) {
+    cold::summarize_attributes(static_cast<const cold::ColdSegment&>(index), *store);
+  } else {
+    hot::summarize_attributes(static_cast<const hot::HotIndex&>(index), UINT64_MAX, *store);
+  }
   const absl::flat_hash_set<ProductId> distinct_ids(ids.begin(), ids.end());
   return RowAttributes{std::move(store), std::move(region_centers), distinct_ids.size()};
 }

@@ -1,1 +1,1 @@
-kestrel_add_library(index_attributes DEPENDS kestrel_cold kestrel_hot)
+kestrel_add_library(index_attributes DEPENDS kestrel_cold kestrel_hot TEST_DEPENDS kestrel_synthetic)

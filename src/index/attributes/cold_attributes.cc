@@ -36,6 +36,20 @@ void cover_cold_rows(const SegmentFile& file, columns::AttributeStore& store) {
   }
 }
 
+// Stores the node that holds a graph row in the summary, and returns the row after it. The older
+// copies of a vector follow all graph rows, so a list finds them in the store's own columns.
+std::uint32_t summarize_cold_node(const ResidentSections& resident, std::uint32_t graph_row,
+                                  LogPosition position, columns::AttributeStore& store) {
+  const auto [first_row, row_count] = resident.nodes.find_rows(graph_row);
+  std::array<std::uint32_t, kRowsPerBlock> block;
+  const std::span rows = std::span(block).first(row_count);
+  std::iota(rows.begin(), rows.end(), first_row);
+  const bool has_copies = std::ranges::any_of(
+      rows, [&](std::uint32_t row) { return resident.get_tag(row).has_older_copy; });
+  store.summarize_node(resident.nodes.count_nodes(first_row), rows, has_copies, position);
+  return first_row + row_count;
+}
+
 }  // namespace
 
 std::unique_ptr<columns::AttributeStore> create_attribute_store(const ColdSegment& segment) {
@@ -54,6 +68,17 @@ Status store_segment_attributes(const ColdSegment& segment, std::span<const Imag
     previous = row;
   }
   return {};
+}
+
+void summarize_attributes(const ColdSegment& segment, columns::AttributeStore& store) {
+  const ResidentSections& resident = segment.get_file().resident;
+  // Until a row has values, every node has none.
+  if (store.get_row_count() > 0) {
+    store.get_summary().reserve_nodes(resident.get_node_count());
+    for (std::uint32_t row = 0; row < resident.graph_row_count;)
+      row = summarize_cold_node(resident, row, 0, store);
+  }
+  store.get_summary().publish_rows(segment.get_file().get_row_count());
 }
 
 Status apply_changes(const ColdSegment& segment, std::span<const AttributeChange* const> changes,
@@ -82,6 +107,15 @@ Status apply_changes(const ColdSegment& segment, std::span<const AttributeChange
       row_indexes.push_back(entry->row_index);
     }
     store.change_rows(row_indexes, change->words, change->position);
+    if (!store.get_summary().is_published()) continue;
+    const ResidentSections& resident = segment.get_file().resident;
+    std::optional<std::uint32_t> previous_row;
+    for (const std::uint32_t row : row_indexes) {
+      const std::uint32_t first_row =
+          resident.nodes.find_rows(resident.find_graph_row(row)).first_row;
+      if (std::exchange(previous_row, first_row) != first_row)
+        summarize_cold_node(resident, first_row, change->position, store);
+    }
   }
   return {};
 }

@@ -14,6 +14,10 @@ std::unique_ptr<columns::AttributeStore> create_attribute_store(const ColdSegmen
 Status store_segment_attributes(const ColdSegment& segment, std::span<const ImageRow> rows,
                                 const AttributeTable& attributes, columns::AttributeStore& store);
 
+// Fills the store's summary, once the store is loaded and before any search. apply_changes then
+// keeps it in step.
+void summarize_attributes(const ColdSegment& segment, columns::AttributeStore& store);
+
 // `changes` are in log order, and follow every row of the segment. They share their reads.
 Status apply_changes(const ColdSegment& segment, std::span<const AttributeChange* const> changes,
                      columns::AttributeStore& store);

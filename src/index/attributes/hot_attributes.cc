@@ -22,6 +22,64 @@ void cover_hot_rows(const IndexData& data, std::uint32_t end, columns::Attribute
   }
 }
 
+// A node with more copies of one vector is mixed, so that no write compares all their values again.
+constexpr std::size_t kMaxComparedCopyCount = 32;
+
+// Appends the rows of a vector, among about `max_count` of the newest. Returns their number.
+std::size_t append_vector_rows(const IndexData& data, VectorId id, std::size_t max_count,
+                               std::vector<std::uint32_t>& rows) {
+  const VectorRows vector_rows = data.get_vector_rows(id);
+  if (vector_rows.has_copies == 0) {
+    if (!data.is_removed(vector_rows.newest_row)) rows.push_back(vector_rows.newest_row);
+    return 1;
+  }
+  std::size_t count = 0;
+  data.rows_by_vector.visit_candidates(hash_vector(data.get_code(id)), [&](std::uint32_t row) {
+    if (!data.is_removed(row) && get_vector_id(data.rows.read_row(row)) == id) rows.push_back(row);
+    return ++count < max_count;
+  });
+  return count;
+}
+
+// Updates the summary for the nodes of rows that are not removed.
+class HotSummaryWriter {
+ public:
+  HotSummaryWriter(const IndexData& data, LogPosition position, columns::AttributeStore& store)
+      : data_(data), position_(position), store_(store) {}
+
+  void summarize_row(std::uint32_t row_index) {
+    const std::uint32_t node = data_.rows.read_field(row_index, kNodeIndex);
+    const std::uint32_t run =
+        row_index < store_.get_row_count() ? store_.get_runs().find_run(row_index) : UINT32_MAX;
+    if (std::exchange(previous_, {node, run}) == std::pair(node, run)) return;
+    // The runs of a mixed node's other rows are stored already.
+    const bool was_mixed = store_.get_summary().get_mixed_plane().load_bit(node);
+    const std::size_t member_count =
+        data_.is_group(node) ? data_.get_group(node).get_scales().size() : 1;
+    rows_.clear();
+    bool has_many_copies = false;
+    for (std::uint32_t member = 0; member < member_count && !(was_mixed && has_many_copies);
+         ++member) {
+      has_many_copies |=
+          append_vector_rows(data_, {node, member}, was_mixed ? kMaxComparedCopyCount : SIZE_MAX,
+                             rows_) >= kMaxComparedCopyCount;
+    }
+    if (was_mixed && has_many_copies) {
+      rows_.assign(1, row_index);
+    } else {
+      std::erase_if(rows_, [&](auto row) { return data_.states.is_masked(row, position_); });
+    }
+    store_.summarize_node(node, rows_, has_many_copies, position_);
+  }
+
+ private:
+  const IndexData& data_;
+  const LogPosition position_;
+  columns::AttributeStore& store_;
+  std::pair<std::uint32_t, std::uint32_t> previous_ = {UINT32_MAX, 0};  // A node and a run.
+  std::vector<std::uint32_t> rows_;
+};
+
 }  // namespace
 
 std::unique_ptr<columns::AttributeStore> create_attribute_store() {
@@ -63,7 +121,27 @@ bool apply_change(const HotIndex& index, const AttributeChange& change,
   if (std::ranges::max(row_indexes) >= store.get_row_count())
     cover_hot_rows(data, find_row_after(data, change.position), store);
   store.change_rows(row_indexes, change.words, change.position);
+  if (!store.get_summary().is_published()) return true;
+  HotSummaryWriter writer(data, change.position, store);
+  for (const std::uint32_t row_index : row_indexes) writer.summarize_row(row_index);
   return true;
+}
+
+void summarize_attributes(const HotIndex& index, LogPosition position,
+                          columns::AttributeStore& store) {
+  const IndexData& data = index.get_data();
+  const auto guard = data.epochs.enter_read();
+  columns::NodeSummary& summary = store.get_summary();
+  const std::uint32_t end = data.rows.size();
+  // Until a row has values, every node has none.
+  if (store.get_row_count() > 0) {
+    summary.reserve_nodes(data.get_bottom_layer().nodes.size());
+    HotSummaryWriter writer(data, position, store);
+    for (std::uint32_t row = summary.get_row_count(); row < end; ++row) {
+      if (!data.is_removed(row)) writer.summarize_row(row);
+    }
+  }
+  summary.publish_rows(end);
 }
 
 void release_attributes(const HotIndex& index, columns::AttributeStore& store) {

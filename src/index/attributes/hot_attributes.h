@@ -22,6 +22,11 @@ void append_attributes(const HotIndex& index, std::span<const ImageRow> rows,
 bool apply_change(const HotIndex& index, const AttributeChange& change,
                   columns::AttributeStore& store);
 
+// Extends the store's summary to all rows of the index, which reflects `position`. Searches use the
+// summary only for the rows that it covers. Every row's values must have been appended.
+void summarize_attributes(const HotIndex& index, LogPosition position,
+                          columns::AttributeStore& store);
+
 // Frees the values of the rows that have been handed off and evicted.
 void release_attributes(const HotIndex& index, columns::AttributeStore& store);
 

@@ -19,20 +19,6 @@ std::uint64_t mask_runs(std::size_t word_index, std::uint32_t first_run, std::ui
   return runs;
 }
 
-// Returns false if one of the tags has no plane.
-bool append_tag_planes(const TagSet& tags, const Column* column, std::vector<Plane>& planes) {
-  bool has_every_plane = true;
-  for (std::size_t index = 0; index < tags.size(); ++index) {
-    for (std::uint32_t bits = tags[index]; bits != 0; bits &= bits - 1) {
-      const std::size_t tag = index * kTagsPerWord + std::countr_zero(bits);
-      const Plane plane = column != nullptr ? column->get_plane(tag) : Plane();
-      if (plane.words != nullptr) planes.push_back(plane);
-      has_every_plane &= plane.words != nullptr;
-    }
-  }
-  return has_every_plane;
-}
-
 }  // namespace
 
 // A column or plane that appears later belongs to a later row or change, so it can be ignored.
@@ -46,57 +32,17 @@ AttributeMatcher::AttributeMatcher(const AttributeStore* store,
   if (row_count_ == 0) return;
   for (const Condition& condition : conditions) {
     const Column* const column = store->find_column(condition.attribute);
-    may_columns_match_ &=
-        condition.tests_tags ? add_tag_test(condition, column) : add_number_test(condition, column);
+    if (!condition.tests_tags && column != nullptr &&
+        column->get_kind() == AttributeKind::kInteger &&
+        column->get_plane(kIsSetPlane).words != nullptr) {
+      integer_matchers_.emplace_back(*column, condition);
+    } else {
+      flags_.add_condition(condition, column);
+    }
   }
   std::ranges::stable_sort(integer_matchers_, {}, &IntegerMatcher::estimate_word_ns);
-  line_planes_ = required_planes_;
-  line_planes_.insert(line_planes_.end(), excluded_planes_.begin(), excluded_planes_.end());
-  for (const std::vector<Plane>& planes : alternative_planes_)
-    line_planes_.insert(line_planes_.end(), planes.begin(), planes.end());
-  has_flag_tests_ = !line_planes_.empty() || !alternative_planes_.empty() || !may_columns_match_;
+  line_planes_ = flags_.list_planes();
   for (const IntegerMatcher& matcher : integer_matchers_) matcher.append_line_planes(line_planes_);
-}
-
-bool AttributeMatcher::add_tag_test(const Condition& condition, const Column* column) {
-  if (column != nullptr && column->get_kind() != AttributeKind::kTags) return false;
-  if (condition.any_tags != TagSet{})
-    append_tag_planes(condition.any_tags, column, alternative_planes_.emplace_back());
-  append_tag_planes(condition.excluded_tags, column, excluded_planes_);
-  return append_tag_planes(condition.all_tags, column, required_planes_);
-}
-
-bool AttributeMatcher::add_boolean_test(const Condition& condition, const Column& column) {
-  const Plane is_true = column.get_plane(kFirstMagnitudePlane);
-  if (!condition.accepts_number(0)) {
-    if (is_true.words != nullptr) required_planes_.push_back(is_true);
-    return is_true.words != nullptr && condition.accepts_number(1);
-  }
-  required_planes_.push_back(column.get_plane(kIsSetPlane));
-  if (is_true.words != nullptr && !condition.accepts_number(1)) excluded_planes_.push_back(is_true);
-  return true;
-}
-
-bool AttributeMatcher::add_number_test(const Condition& condition, const Column* column) {
-  if (column == nullptr || column->get_kind() == AttributeKind::kTags ||
-      column->get_plane(kIsSetPlane).words == nullptr) {
-    return false;
-  }
-  if (column->get_kind() == AttributeKind::kBoolean) return add_boolean_test(condition, *column);
-  integer_matchers_.emplace_back(*column, condition);
-  return true;
-}
-
-inline std::uint64_t AttributeMatcher::test_flag_planes(std::size_t word_index) const {
-  std::uint64_t runs = may_columns_match_ ? UINT64_MAX : 0;
-  for (const Plane& plane : required_planes_) runs &= plane.load_word(word_index);
-  for (const Plane& plane : excluded_planes_) runs &= ~plane.load_word(word_index);
-  for (const std::vector<Plane>& planes : alternative_planes_) {
-    std::uint64_t any_runs = 0;
-    for (const Plane& plane : planes) any_runs |= plane.load_word(word_index);
-    runs &= any_runs;
-  }
-  return runs;
 }
 
 std::optional<bool> AttributeMatcher::match_replaced_values(std::uint32_t run_index) const {
@@ -107,9 +53,9 @@ std::optional<bool> AttributeMatcher::match_replaced_values(std::uint32_t run_in
 void AttributeMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const {
   std::array<std::uint64_t, IntegerMatcher::kMaxBatchWordCount> candidates;
   std::ranges::copy(masks, candidates.begin());
-  if (has_flag_tests_) {
+  if (!flags_.is_empty()) {
     for (std::size_t index = 0; index < masks.size(); ++index)
-      masks[index] &= test_flag_planes(first_word + index);
+      masks[index] &= flags_.test_word(first_word + index);
   }
   for (const IntegerMatcher& matcher : integer_matchers_) matcher.filter_runs(first_word, masks);
   if (!store_->has_changed_after(read_position_)) return;
@@ -129,7 +75,7 @@ void AttributeMatcher::filter_runs(std::size_t first_word, std::span<std::uint64
 bool AttributeMatcher::matches_run(std::uint32_t run_index) const {
   const std::size_t word = run_index / kRunsPerWord;
   const std::uint64_t bit = std::uint64_t{1} << run_index % kRunsPerWord;
-  bool is_match = (test_flag_planes(word) & bit) != 0;
+  bool is_match = (flags_.test_word(word) & bit) != 0;
   for (const IntegerMatcher& matcher : integer_matchers_)
     is_match = is_match && matcher.matches_run(run_index);
   if ((store_->find_changed_runs(word, read_position_) & bit) == 0) return is_match;
@@ -171,9 +117,6 @@ float AttributeMatcher::estimate_share(RowRange rows) const {
 }
 
 void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& row_indexes) const {
-  const auto append_range = [&](RowRange range) {
-    for (std::uint32_t row = range.begin; row < range.end; ++row) row_indexes.push_back(row);
-  };
   const RowRange covered{rows.begin, std::clamp(row_count_, rows.begin, rows.end)};
   if (covered.begin < covered.end) {
     const RunMap& run_map = store_->get_runs();
@@ -191,13 +134,13 @@ void AttributeMatcher::append_rows(RowRange rows, std::vector<std::uint32_t>& ro
       for (std::size_t index = 0; index < word_count; ++index) {
         for (std::uint64_t runs = masks[index]; runs != 0; runs &= runs - 1) {
           run_indexes.push_back((first + index) * kRunsPerWord + std::countr_zero(runs));
-          run_map.prefetch_run(run_indexes.back());
         }
       }
     }
-    for (const std::uint32_t run : run_indexes) append_range(run_map.find_rows(run, covered));
+    run_map.append_rows(run_indexes, covered, row_indexes);
   }
-  if (matches_unset_) append_range({covered.end, rows.end});
+  for (std::uint32_t row = covered.end; matches_unset_ && row < rows.end; ++row)
+    row_indexes.push_back(row);
 }
 
 std::uint64_t AttributeMatcher::estimate_scan_ns(RowRange rows) const {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "index/columns/attribute_store.h"
+#include "index/columns/flag_matcher.h"
 #include "index/columns/integer_matcher.h"
 
 namespace kestrel::columns {
@@ -36,15 +37,9 @@ class AttributeMatcher {
   std::uint64_t estimate_scan_ns(RowRange rows) const;
 
  private:
-  // These three return false if no run can pass.
-  bool add_tag_test(const Condition& condition, const Column* column);
-  bool add_boolean_test(const Condition& condition, const Column& column);
-  bool add_number_test(const Condition& condition, const Column* column);
   bool matches_run(std::uint32_t run_index) const;
   // Like IntegerMatcher::filter_runs, for all conditions at the read position.
   void filter_runs(std::size_t first_word, std::span<std::uint64_t> masks) const;
-  // Returns the runs of a word that pass the conditions on tags and booleans.
-  std::uint64_t test_flag_planes(std::size_t word_index) const;
   // Returns the result for the values that a later change of the run has replaced, if any.
   std::optional<bool> match_replaced_values(std::uint32_t run_index) const;
 
@@ -53,15 +48,11 @@ class AttributeMatcher {
   LogPosition read_position_;
   std::uint32_t row_count_;  // Later rows have no values at read_position_.
   bool matches_unset_;
-  bool may_columns_match_ = true;
-  bool has_flag_tests_ = false;  // Otherwise every run passes test_flag_planes.
   // The photos of a product are tested in turn.
   mutable std::uint32_t last_run_index_ = UINT32_MAX;
   mutable bool does_last_run_match_ = false;
-  std::vector<Plane> required_planes_;
-  std::vector<Plane> excluded_planes_;
-  std::vector<std::vector<Plane>> alternative_planes_;  // A run needs one of each list.
-  std::vector<IntegerMatcher> integer_matchers_;        // The cheapest first.
+  FlagMatcher flags_;
+  std::vector<IntegerMatcher> integer_matchers_;  // The cheapest first.
   std::vector<Plane> line_planes_;  // One for each cache line that a test of a run may read.
 };
 

@@ -17,6 +17,8 @@ std::uint64_t count_retained_changes() { return retained_change_count; }
 AttributeStore::AttributeStore(std::uint32_t max_row_count)
     : max_row_count_(max_row_count),
       runs_(max_row_count),
+      summary_(max_row_count),
+      mixed_runs_(max_row_count),
       history_flags_(reserve_words(count_words(max_row_count) + 1)) {}
 
 AttributeStore::~AttributeStore() { retained_change_count -= changes_.size(); }
@@ -101,7 +103,28 @@ void AttributeStore::change_run(std::uint32_t run_index, AttributeSpan change,
   store_values(run_index, change);
 }
 
+void AttributeStore::summarize_node(std::uint32_t node_index,
+                                    std::span<const std::uint32_t> row_indexes, bool is_mixed,
+                                    LogPosition position) {
+  constexpr std::uint32_t kNoRun = UINT32_MAX;
+  absl::InlinedVector<std::pair<std::uint32_t, AttributeValues>, 2> runs;
+  for (const std::uint32_t row_index : row_indexes) {
+    const std::uint32_t run = row_index < get_row_count() ? runs_.find_run(row_index) : kNoRun;
+    if (!runs.empty() && runs.back().first == run) continue;
+    runs.emplace_back(run, run != kNoRun ? load_values(run) : AttributeValues());
+    is_mixed |= runs.back().second != runs.front().second;
+  }
+  if (!is_mixed) {
+    return summary_.store_node(
+        node_index, runs.empty() ? AttributeSpan() : AttributeSpan(runs.front().second), position);
+  }
+  summary_.store_node(node_index, std::nullopt, position);
+  mixed_runs_.release_runs(released_run_count_);
+  for (const auto& [run, values] : runs) mixed_runs_.store_run(run, values);
+}
+
 void AttributeStore::expire_history(LogPosition position) {
+  summary_.expire_history(position);
   const MutexLock lock(mutex_);
   if (changes_.empty()) return;
   for (; !changes_.empty() && changes_.front().position <= position; ++first_sequence_) {
@@ -167,6 +190,7 @@ std::uint64_t AttributeStore::get_memory_bytes() const {
   const std::size_t row_count = get_row_count() - released_row_count;
   const std::size_t run_count = std::max(get_run_count(), released_run_count) - released_run_count;
   std::uint64_t byte_count = RunMap::get_memory_bytes(row_count, run_count);
+  byte_count += summary_.get_memory_bytes() + mixed_runs_.get_memory_bytes();
   std::size_t bits_per_run = 1;
   for (const auto& entry : columns_) {
     const Column* const column = entry;
@@ -178,6 +202,17 @@ std::uint64_t AttributeStore::get_memory_bytes() const {
   return byte_count + count_words(run_count) * sizeof(Word) * bits_per_run +
          changes_.size() * sizeof(Change) +
          last_sequence_by_run_.capacity() * (sizeof(*last_sequence_by_run_.begin()) + 1);
+}
+
+std::uint64_t AttributeStore::estimate_summary_bytes() const {
+  std::size_t bits_per_node = 1;
+  for (const auto& entry : columns_) {
+    const Column* const column = entry;
+    if (column == nullptr) continue;
+    bits_per_node +=
+        column->get_kind() == AttributeKind::kInteger ? kKeyBits : column->get_bits_per_run();
+  }
+  return count_words(get_run_count()) * sizeof(Word) * bits_per_node;
 }
 
 }  // namespace kestrel::columns

@@ -20,6 +20,7 @@
 #include "base/mutex.h"
 #include "base/types.h"
 #include "index/columns/column.h"
+#include "index/columns/mixed_runs.h"
 #include "index/columns/run_map.h"
 
 namespace kestrel::columns {
@@ -60,6 +61,17 @@ class AttributeStore {
   // Defined for every row index.
   AttributeValues get_values(std::uint32_t row_index, LogPosition read_position) const;
   std::uint64_t get_memory_bytes() const;
+  // Predicts the part of that which the summary takes once it is filled.
+  std::uint64_t estimate_summary_bytes() const;
+
+  // The index's tier keeps it in step with the rows. An index has at most one node for each row.
+  NodeSummary& get_summary() { return summary_; }
+  const NodeSummary& get_summary() const { return summary_; }
+  const MixedRuns& get_mixed_runs() const { return mixed_runs_; }
+  // Stores the newest values of a node's rows in the summary. If they differ, or with `is_mixed`,
+  // the node becomes mixed, and their runs are stored instead.
+  void summarize_node(std::uint32_t node_index, std::span<const std::uint32_t> row_indexes,
+                      bool is_mixed, LogPosition position);
 
   const RunMap& get_runs() const { return runs_; }
   // Null if no row has had the attribute.
@@ -88,6 +100,8 @@ class AttributeStore {
 
   const std::uint32_t max_row_count_;
   RunMap runs_;
+  NodeSummary summary_;
+  MixedRuns mixed_runs_;
   std::array<std::atomic<Column*>, kAttributeSlotCount> columns_{};
   WordArray history_flags_;  // Set for the runs that have a change in the history.
   std::atomic<std::uint32_t> released_row_count_ = 0;

@@ -2,7 +2,7 @@
 // takes memory only once a bit of it is set: a column is as wide as its values need.
 //
 // A set has one plane for each tag. A number has the planes below, where the magnitude of a
-// negative value is its bitwise complement. Eight planes of an integer's magnitude share cache
+// negative value is its bitwise complement. Four planes of an integer's magnitude share cache
 // lines, so that a test of one run reads few of them.
 //
 // One writer at a time calls the non-const methods. Any threads call the const ones meanwhile, and
@@ -21,7 +21,7 @@ inline constexpr std::size_t kIsSetPlane = 0;
 inline constexpr std::size_t kIsNegativePlane = 1;
 inline constexpr std::size_t kFirstMagnitudePlane = 2;  // The lowest bit.
 inline constexpr std::size_t kMaxPlaneCount = kTagWordCount * kTagsPerWord;
-inline constexpr std::uint32_t kPlanesPerLine = 8;
+inline constexpr std::uint32_t kPlanesPerLine = 4;
 
 // Returns 0 for a kind that no column has.
 std::size_t get_max_plane_count(AttributeKind kind);

@@ -107,7 +107,7 @@ void IntegerMatcher::filter_runs(std::size_t first_word, std::span<std::uint64_t
   std::array<std::uint64_t, kMaxBatchWordCount> above_max;
   std::fill_n(selected.begin(), word_count, 0);
   // A batch's lines come from memory together, instead of digit by digit.
-  for (std::size_t index = 0; word_count > 1 && index < word_count; ++index) {
+  for (std::size_t index = 0; word_count > 1 && index < word_count; index += 2) {
     for (const Word* line : lines_)
       __builtin_prefetch(line + (first_word + index) * kPlanesPerLine, 0, 2);
   }
@@ -140,7 +140,7 @@ void IntegerMatcher::append_line_planes(std::vector<Plane>& planes) const {
 }
 
 std::uint64_t IntegerMatcher::estimate_word_ns() const {
-  constexpr std::uint64_t kLineNs = 6;
+  constexpr std::uint64_t kLineNs = 4;
   constexpr std::uint64_t kListedValueNs = 30;
   return ranges_.size() * lines_.size() * kLineNs +
          (are_ranges_exact_ ? 0 : kRunsPerWord * kListedValueNs);

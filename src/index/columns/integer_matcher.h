@@ -48,7 +48,7 @@ class IntegerMatcher {
   Plane is_set_;
   Plane is_negative_;
   std::size_t bit_count_;                          // Of the magnitudes.
-  absl::InlinedVector<Word*, 4> lines_;            // Of each 8 planes, the lowest bits first.
+  absl::InlinedVector<Word*, 8> lines_;            // Of each 4 planes, the lowest bits first.
   absl::InlinedVector<MagnitudeRange, 2> ranges_;  // A matching value lies in one of them.
   bool are_ranges_exact_ = true;                   // Otherwise other values lie in them too.
 };

@@ -45,4 +45,13 @@ RowRange RunMap::find_rows(std::uint32_t run_index, RowRange rows) const {
   return {rows.begin, std::min(rows.end, index * kRowsPerWord + std::countr_zero(starts))};
 }
 
+void RunMap::append_rows(std::span<const std::uint32_t> run_indexes, RowRange rows,
+                         std::vector<std::uint32_t>& row_indexes) const {
+  for (const std::uint32_t run : run_indexes) prefetch_run(run);
+  for (const std::uint32_t run : run_indexes) {
+    const RowRange range = find_rows(run, rows);
+    for (std::uint32_t row = range.begin; row < range.end; ++row) row_indexes.push_back(row);
+  }
+}
+
 }  // namespace kestrel::columns

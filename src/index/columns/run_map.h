@@ -3,6 +3,8 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
+#include <vector>
 
 #include "index/columns/word_array.h"
 
@@ -40,6 +42,9 @@ class RunMap {
   }
   // Returns the rows of a run that lie in `rows`, of which there must be one.
   RowRange find_rows(std::uint32_t run_index, RowRange rows) const;
+  // Appends the results of find_rows for each of `run_indexes`.
+  void append_rows(std::span<const std::uint32_t> run_indexes, RowRange rows,
+                   std::vector<std::uint32_t>& row_indexes) const;
   void prefetch_run(std::uint32_t run_index) const {
     __builtin_prefetch(&words_[first_words_[run_index / kRunsPerWord].load()]);
   }

@@ -60,7 +60,7 @@ class HotCalibrationTarget final : public cells::CalibrationTarget {
     CellScorer scorer(matcher, rule);
     cells::ScanStatistics statistics;
     cells::scan_cells(index_, scorer.make_cell_query(), scorer, statistics).IgnoreError();
-    scorer.open_deferred_nodes();
+    scorer.finish_scan();
     return budget.get_spent_work();
   }
 

@@ -10,6 +10,8 @@ constexpr std::size_t kScoredPrefetchDistance = 64;
 constexpr std::size_t kOpenedChunkSize = 16;
 constexpr std::size_t kMaxDeferredNodeCount = 8192;
 constexpr std::size_t kNodesPerCharge = 1024;
+// The node filter's first rejections are the nearest ones, and get an estimate for routing.
+constexpr std::size_t kMaxHiddenNodeCount = 2048;
 
 }  // namespace
 
@@ -52,10 +54,55 @@ inline bool CellScorer::may_reach_balls(const Candidate& node) const {
 Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
   std::span nodes = batch.nodes;
   if (walk_ != nullptr) {
+    unvisited_nodes_.assign(nodes.begin(), nodes.end());
+    std::erase_if(unvisited_nodes_, [&](std::uint32_t node) { return walk_->is_visited(node); });
+    nodes = unvisited_nodes_;
+  }
+  if (const auto& filter = matcher_.get_node_filter()) {
     admitted_nodes_.assign(nodes.begin(), nodes.end());
-    std::erase_if(admitted_nodes_, [&](std::uint32_t node) { return walk_->is_visited(node); });
+    matcher_.charge_work(filter->filter_nodes(admitted_nodes_));
+    if (hidden_count_ < kMaxHiddenNodeCount) estimate_hidden_scores(nodes, admitted_nodes_);
     nodes = admitted_nodes_;
   }
+  score_admitted_nodes(nodes);
+  if (has_exceeded_work())
+    return index::make_work_limit_error(matcher_.get_spent_work(), max_spent_work_);
+  return matcher_.get_status();
+}
+
+void CellScorer::estimate_hidden_scores(std::span<const std::uint32_t> nodes,
+                                        std::span<const std::uint32_t> admitted_nodes) {
+  std::vector<std::uint32_t> hidden_nodes;
+  for (const std::uint32_t node : nodes) {
+    if (!admitted_nodes.empty() && admitted_nodes[0] == node) {
+      admitted_nodes = admitted_nodes.subspan(1);
+    } else if (hidden_count_++ < kMaxHiddenNodeCount) {
+      cells::prefetch_line(&layer_.vectors[hidden_nodes.emplace_back(node)]);
+    }
+  }
+  std::vector<float> cosines(hidden_nodes.size());
+  simd::gather_cosines(matcher_.get_components(), layer_.vectors.data(), hidden_nodes,
+                       cosines.data());
+  for (const float cosine : cosines) matcher_.get_collector().add_hidden_score(cosine);
+  matcher_.charge_work(cosines.size() * kVisitedNodeCost);
+}
+
+void CellScorer::score_summary_nodes(std::vector<std::uint32_t> nodes) {
+  std::erase_if(nodes, [&](std::uint32_t node) { return layer_.nodes[node].is_free(); });
+  score_admitted_nodes(nodes);
+}
+
+void CellScorer::score_listed_nodes() {
+  score_summary_nodes(matcher_.get_node_filter()->list_nodes(layer_.nodes.size()));
+}
+
+void CellScorer::finish_scan() {
+  if (const auto& filter = matcher_.get_node_filter())
+    score_summary_nodes(filter->list_changed_nodes());
+  open_nodes(buffers_->deferred_nodes);
+}
+
+void CellScorer::score_admitted_nodes(std::span<const std::uint32_t> nodes) {
   CountedVector<Candidate>& urgent_nodes = buffers_->urgent_nodes;
   for (std::span remaining = nodes; !remaining.empty() && !is_stopped();) {
     const std::span indexes = remaining.first(std::min(remaining.size(), kNodesPerCharge));
@@ -83,11 +130,9 @@ Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
     matcher_.charge_work(indexes.size() * kCellNodeCost);
     std::ranges::sort(urgent_nodes, std::greater(), &Candidate::cosine);
     open_nodes(urgent_nodes);
-    if (buffers_->deferred_nodes.size() > kMaxDeferredNodeCount) open_deferred_nodes();
+    if (buffers_->deferred_nodes.size() > kMaxDeferredNodeCount)
+      open_nodes(buffers_->deferred_nodes);
   }
-  if (has_exceeded_work())
-    return index::make_work_limit_error(matcher_.get_spent_work(), max_spent_work_);
-  return matcher_.get_status();
 }
 
 void CellScorer::open_nodes(CountedVector<Candidate>& nodes) {

@@ -23,8 +23,10 @@ class CellScorer final : public cells::NodeScorer {
   // Returns the matcher's query without a filter.
   cells::CellQuery make_cell_query() const;
   Status score_nodes(const cells::NodeBatch& batch) override;
-  // Offers the rows of the nodes that score_nodes has deferred. Call it after a scan.
-  void open_deferred_nodes() { open_nodes(buffers_->deferred_nodes); }
+  // Replaces a scan of the cells: scores every node that the matcher's node filter admits.
+  void score_listed_nodes();
+  // Offers the rows of the nodes that were deferred, or that have changed. Call it after a scan.
+  void finish_scan();
 
   // Borrows a walk of the same query, which has converged.
   void skip_visited_nodes(const graph::GraphWalk& walk) { walk_ = &walk; }
@@ -46,6 +48,11 @@ class CellScorer final : public cells::NodeScorer {
   };
 
   bool is_stopped() const { return matcher_.is_stopped() || has_exceeded_work(); }
+  void estimate_hidden_scores(std::span<const std::uint32_t> nodes,
+                              std::span<const std::uint32_t> admitted_nodes);
+  // Unlike the nodes of a cell, these may be free.
+  void score_summary_nodes(std::vector<std::uint32_t> nodes);
+  void score_admitted_nodes(std::span<const std::uint32_t> nodes);
   bool may_reach_balls(const Candidate& node) const;
   // Clears `nodes`.
   void open_nodes(CountedVector<Candidate>& nodes);
@@ -59,8 +66,10 @@ class CellScorer final : public cells::NodeScorer {
   std::optional<MerchantBounds> merchant_bounds_;
   Lease<Buffers> buffers_;
   const graph::GraphWalk* walk_ = nullptr;
+  std::vector<std::uint32_t> unvisited_nodes_;
   std::vector<std::uint32_t> admitted_nodes_;
   std::size_t node_count_ = 0;
+  std::size_t hidden_count_ = 0;
   index::WorkUnits max_spent_work_ = UINT64_MAX;
 };
 

@@ -1,5 +1,6 @@
 #include "index/hot/exact_scan.h"
 
+#include "index/hot/cell_scorer.h"
 #include "index/hot/row_scanner.h"
 
 namespace kestrel::hot {
@@ -7,6 +8,9 @@ namespace {
 
 constexpr index::WorkUnits kScannedRowCost = 28;
 constexpr index::WorkUnits kListedMerchantCost = 4;
+// Includes the share of its members that a true bound leaves to estimate.
+constexpr index::WorkUnits kAdmittedNodeCost = 45;
+constexpr index::WorkUnits kMixedRunCost = 200;
 
 }  // namespace
 
@@ -26,6 +30,15 @@ ExactScan::ExactScan(RowMatcher& matcher)
     attribute_share_ = filter.estimate_attribute_share(rows.begin, rows.end);
     attribute_scan_work_ = filter.estimate_listing_work(rows.begin, rows.end, attribute_share_) +
                            attribute_share_ * rows.size() * kScannedRowCost;
+  }
+  if (const auto& filter = matcher.get_node_filter()) {
+    const std::uint32_t node_count = data_.get_bottom_layer().nodes.size();
+    node_share_ =
+        filter->estimate_admitted_count(node_count, attribute_share_) / std::max(node_count, 1U);
+    node_list_work_ =
+        filter->estimate_listing_work(node_count) +
+        filter->estimate_listed_count(node_count, attribute_share_) * kAdmittedNodeCost +
+        filter->estimate_mixed_run_count(attribute_share_) * kMixedRunCost;
   }
   if (!query_.merchant_ids.empty()) select_merchants();
 }
@@ -71,7 +84,8 @@ std::size_t ExactScan::get_min_listed_count() const {
 }
 
 index::WorkUnits ExactScan::get_row_scan_work() const {
-  return std::min(get_min_listed_count() * kScannedRowCost, attribute_scan_work_);
+  return std::min(
+      {get_min_listed_count() * kScannedRowCost, attribute_scan_work_, node_list_work_});
 }
 
 index::WorkUnits ExactScan::get_node_scan_work() const {
@@ -91,6 +105,16 @@ std::size_t ExactScan::run_scan() {
     // Another interruption would only repeat this scan.
     if (query_.interrupted_work > 0) hits.watch_rejections(SIZE_MAX);
     return scan_nodes(matcher_);
+  }
+  if (get_row_scan_work() == node_list_work_) {
+    const cells::StopRule rule{.last_hit = cells::kExactRule};
+    CellScorer scorer(matcher_, rule);
+    scorer.score_listed_nodes();
+    const RowRange rows = matcher_.get_row_range();
+    const std::vector<std::uint32_t> mixed_rows =
+        matcher_.get_node_filter()->list_mixed_rows({rows.begin, rows.end});
+    scorer.finish_scan();
+    return scorer.get_distance_count() + scan_rows(matcher_, mixed_rows);
   }
   if (get_row_scan_work() == attribute_scan_work_) {
     const RowRange rows = matcher_.get_row_range();

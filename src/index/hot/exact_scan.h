@@ -18,6 +18,8 @@ class ExactScan {
   // These two estimate shares of all rows, as far as they are counted.
   double get_passing_share() const;
   double get_merchant_share() const { return get_share(merchants_.row_count); }
+  // The share of the nodes that the matcher's node filter admits, or 1 without one.
+  double get_node_share() const { return node_share_; }
   // The visible merchants. Requires a merchant share below 1.
   std::span<const std::uint32_t> get_merchant_indexes() const { return merchants_.list_indexes; }
 
@@ -51,6 +53,8 @@ class ExactScan {
   ListSelection categories_;
   float attribute_share_ = 1;
   index::WorkUnits attribute_scan_work_ = UINT64_MAX;
+  double node_share_ = 1;
+  index::WorkUnits node_list_work_ = UINT64_MAX;
   bool has_selected_merchants_ = false;
 };
 

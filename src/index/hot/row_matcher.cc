@@ -17,6 +17,7 @@ RowMatcher::RowMatcher(const IndexData& data, const index::SearchQuery& query,
           {std::numeric_limits<TimeMs>::min(), std::numeric_limits<TimeMs>::max()})),
       range_(data.find_rows(query.view)),
       eligible_row_count_(range_.size()),
+      node_filter_(index::NodeFilter::create(query, attributes, range_.end)),
       min_score_(query.min_score) {
   if (has_time_filter_) eligible_row_count_ = data.rows.narrow_range(times_, range_);
   update_bounds();

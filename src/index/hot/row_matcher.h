@@ -1,6 +1,7 @@
 #pragma once
 
 #include "index/common/hit_collector.h"
+#include "index/common/node_filter.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"
 #include "index/hot/index_data.h"
@@ -89,6 +90,7 @@ class RowMatcher {
   const IndexData& get_data() const { return data_; }
   const index::SearchQuery& get_query() const { return query_; }
   const index::RowFilter& get_filter() const { return filter_; }
+  const std::optional<index::NodeFilter>& get_node_filter() const { return node_filter_; }
   const simd::Int16Query& get_components() const { return scorer_.get_query(); }
 
  private:
@@ -104,6 +106,7 @@ class RowMatcher {
   const bool has_time_filter_;
   RowRange range_;
   std::uint32_t eligible_row_count_;
+  const std::optional<index::NodeFilter> node_filter_;
   float code_angle_ = cells::kCodeAngle;
   float min_code_error_ = 6e-5F;
   float estimate_deviations_ = 3.5F;

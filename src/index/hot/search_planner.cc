@@ -133,7 +133,8 @@ class IndexSearch {
   }
   double get_typical_cell_work() const {
     const double share = std::max(exact_scan_.get_passing_share(), 1e-9);
-    const double tested_share = tests_owners() ? exact_scan_.get_merchant_share() : 1;
+    const double tested_share =
+        (tests_owners() ? exact_scan_.get_merchant_share() : 1) * exact_scan_.get_node_share();
     return cells_->calibration.scan_work * std::pow(share, -kCellFilterExponent) +
            kHiddenNodeWork * query_.limit * tested_share / share;
   }
@@ -233,7 +234,7 @@ class IndexSearch {
     cells::CellSearch search(cells_->get_index(), query, scorer, counts);
     target_.base_distances = counts.base_distances;
     RETURN_IF_ERROR(search.scan_nearest_cells(kNearestCellCount * std::min(query_.effort, 1.0F)));
-    scorer.open_deferred_nodes();
+    scorer.finish_scan();
     statistics_.distance_count += counts.center_count + scorer.get_distance_count();
     return matcher_.get_status();
   }
@@ -327,7 +328,7 @@ class IndexSearch {
     Status status = continues ? search.scan_near_cells() : Status();
     continues = continues && (has_bound || is_cheaper());
     if (continues && status.ok()) status = search.scan_far_groups();
-    if (continues && status.ok()) scorer.open_deferred_nodes();
+    if (continues && status.ok()) scorer.finish_scan();
     statistics_.distance_count += counts.center_count + scorer.get_distance_count();
     RETURN_IF_ERROR(matcher_.get_status());
     if (scorer.has_exceeded_work()) return false;

@@ -1,8 +1,9 @@
 // The kernel table that each instruction set implements. Internal to this library; quantization.h,
-// nearest_columns.h and member_codes.h document the functions.
+// nearest_columns.h, member_codes.h and key_ranges.h document the functions.
 #pragma once
 
 #include "index/simd/instruction_set.h"
+#include "index/simd/key_ranges.h"
 #include "index/simd/member_codes.h"
 #include "index/simd/nearest_columns.h"
 #include "index/simd/quantization.h"
@@ -23,6 +24,8 @@ struct Kernels {
                                       const MemberHead* heads);
   void (*decode_member)(const Int8Vector& base, MemberScale scale, const MemberHead& head,
                         const void* tail, std::int16_t* components);
+  void (*filter_keys)(const std::uint16_t* keys, KeyRange range, std::uint64_t* masks,
+                      std::size_t word_count);
   WalkKernels walk;
 };
 

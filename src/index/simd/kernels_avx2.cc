@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/key_kernel.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 #include "index/simd/walk_kernel.h"
@@ -103,6 +104,22 @@ struct Avx2 {
     dot_products = Integers(_mm256_permute2x128_si256(low, high, 0x20));
     squared_norms = Integers(_mm256_permute2x128_si256(low, high, 0x31));
   }
+
+  static std::uint64_t compare_keys(const std::uint16_t* keys, KeyRange range) {
+    const __m256i min = _mm256_set1_epi16(static_cast<std::int16_t>(range.min));
+    const __m256i max_offset = _mm256_set1_epi16(static_cast<std::int16_t>(range.max - range.min));
+    __m256i flags[4];
+    for (std::size_t part = 0; part < 4; ++part) {
+      const __m256i offsets =
+          _mm256_sub_epi16(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(keys) + part), min);
+      flags[part] = _mm256_cmpeq_epi16(_mm256_min_epu16(offsets, max_offset), offsets);
+    }
+    const auto collect_bits = [](__m256i low, __m256i high) -> std::uint64_t {
+      return static_cast<std::uint32_t>(
+          _mm256_movemask_epi8(_mm256_permute4x64_epi64(_mm256_packs_epi16(low, high), 0xD8)));
+    };
+    return collect_bits(flags[0], flags[1]) | collect_bits(flags[2], flags[3]) << 32;
+  }
 };
 
 }  // namespace
@@ -112,6 +129,7 @@ const Kernels kAvx2Kernels = {CosineKernel<Avx2>::compute_cosines,
                               NearestColumnsKernel<Avx2>::find_nearest_columns,
                               estimate_members_with<Avx2>,
                               decode_member_with<Avx2>,
+                              filter_keys_with<Avx2>,
                               WalkKernel<Avx2>::get_functions()};
 
 }  // namespace kestrel::simd

@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/key_kernel.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 #include "index/simd/walk_kernel.h"
@@ -98,6 +99,15 @@ struct Avx512 {
     dot_products = BatchIntegers(_mm512_castsi512_si256(ordered));
     squared_norms = BatchIntegers(_mm512_extracti64x4_epi64(ordered, 1));
   }
+
+  static std::uint64_t compare_keys(const std::uint16_t* keys, KeyRange range) {
+    const __m512i min = _mm512_set1_epi16(static_cast<std::int16_t>(range.min));
+    const __m512i max_offset = _mm512_set1_epi16(static_cast<std::int16_t>(range.max - range.min));
+    const auto compare_part = [&](const std::uint16_t* part) -> std::uint64_t {
+      return _mm512_cmple_epu16_mask(_mm512_sub_epi16(_mm512_loadu_si512(part), min), max_offset);
+    };
+    return compare_part(keys) | compare_part(keys + 32) << 32;
+  }
 };
 
 }  // namespace
@@ -107,6 +117,7 @@ const Kernels kAvx512Kernels = {CosineKernel<Avx512>::compute_cosines,
                                 NearestColumnsKernel<Avx512>::find_nearest_columns,
                                 estimate_members_with<Avx512>,
                                 decode_member_with<Avx512>,
+                                filter_keys_with<Avx512>,
                                 WalkKernel<Avx512>::get_functions()};
 
 }  // namespace kestrel::simd

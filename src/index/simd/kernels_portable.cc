@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/key_kernel.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 #include "index/simd/walk_kernel.h"
@@ -84,6 +85,13 @@ struct Portable {
       squared_norms[lane] = squared_norm;
     }
   }
+
+  static std::uint64_t compare_keys(const std::uint16_t* keys, KeyRange range) {
+    std::uint64_t bits = 0;
+    for (std::size_t slot = 0; slot < 64; ++slot)
+      bits |= std::uint64_t{range.contains(keys[slot])} << slot;
+    return bits;
+  }
 };
 
 }  // namespace
@@ -93,6 +101,7 @@ const Kernels kPortableKernels = {CosineKernel<Portable>::compute_cosines,
                                   NearestColumnsKernel<Portable>::find_nearest_columns,
                                   estimate_members_with<Portable>,
                                   decode_member_with<Portable>,
+                                  filter_keys_with<Portable>,
                                   WalkKernel<Portable>::get_functions()};
 
 }  // namespace kestrel::simd

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "index/simd/instruction_set.h"
+#include "index/simd/key_ranges.h"
 #include "index/simd/nearest_columns.h"
 #include "index/simd/quantization.h"
 
@@ -43,6 +44,26 @@ TEST_P(KernelTest, CosineMatchesFloatDotProduct) {
     EXPECT_NEAR(compute_cosine(quantize_query(query), quantize_vector(row)),
                 compute_dot_product(query, row), 4e-3);
     EXPECT_NEAR(compute_cosine(quantize_query(row), quantize_vector(row)), 1, 1e-4);
+  }
+}
+
+TEST_P(KernelTest, FilterKeysKeepsTheBitsOfKeysInTheRange) {
+  std::mt19937_64 generator(1);
+  constexpr std::uint16_t kKeys[] = {0, 1, 0x7FFE, 0x7FFF, 0x8000, 0x8001, 0xFFFE, 0xFFFF};
+  std::array<std::uint16_t, 3 * 64> keys;
+  for (std::uint16_t& key : keys) key = kKeys[generator() % std::size(kKeys)];
+  for (const std::uint16_t min : kKeys) {
+    for (const std::uint16_t max : kKeys) {
+      if (min > max) continue;
+      std::array<std::uint64_t, 3> masks = {UINT64_MAX, generator(), generator()};
+      std::array<std::uint64_t, 3> expected = masks;
+      for (std::size_t index = 0; index < keys.size(); ++index) {
+        if (keys[index] < min || keys[index] > max)
+          expected[index / 64] &= ~(std::uint64_t{1} << index % 64);
+      }
+      filter_keys(keys.data(), {min, max}, masks);
+      EXPECT_EQ(masks, expected) << "min=" << min << " max=" << max;
+    }
   }
 }
 

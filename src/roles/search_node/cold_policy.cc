@@ -36,6 +36,7 @@ class ColdPolicy final : public SegmentPolicy {
           assignment, std::bind_front(&ServedSegment::load_attribute_file, segment)));
       load.set_segment(segment);
       checkpointer_.restore_masks(*segment);
+      segment->summarize_attributes();
       return {};
     };
   }

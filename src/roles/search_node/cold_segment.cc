@@ -28,6 +28,10 @@ class ColdServedSegment final : public ServedSegment, public CheckpointTarget {
     return has_restored_attributes_ || get_attributes()->has_changed_after(0);
   }
 
+  void summarize_attributes() override {
+    cold::summarize_attributes(segment_, get_mutable_attributes());
+  }
+
   Result<AttributeValues> find_attributes(const ImageRow& row,
                                           LogPosition read_position) const override {
     return cold::find_attributes(segment_, *get_attributes(), row, read_position);

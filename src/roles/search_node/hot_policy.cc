@@ -108,7 +108,9 @@ class HotPolicy final : public SegmentPolicy {
     RETURN_IF_ERROR(context_.cache.read_attribute_file(
         assignment, std::bind_front(&ServedSegment::load_attribute_file, segment)));
     load.set_segment(segment);
-    return delta_store_.restore_deltas(*segment, stop_token);
+    RETURN_IF_ERROR(delta_store_.restore_deltas(*segment, stop_token));
+    segment->summarize_attributes();
+    return {};
   }
 
   void release_disk_space() const {

@@ -51,6 +51,10 @@ void HotSegment::restore_attributes(const delta::HotDelta& delta) {
   hot::append_attributes(index_, rows, delta.attributes, store);
 }
 
+void HotSegment::summarize_attributes() {
+  hot::summarize_attributes(index_, get_applied_position(), get_mutable_attributes());
+}
+
 Result<AttributeValues> HotSegment::find_attributes(const ImageRow& row,
                                                     LogPosition read_position) const {
   return hot::find_attributes(index_, *get_attributes(), row, read_position);
@@ -97,6 +101,7 @@ Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full)
     recorder_->add_record({record->get_last_position(), record->get_time_ms(), record->get_term()},
                           uploaded, changes, get_after_position(), attribute_changes);
   }
+  hot::summarize_attributes(index_, records.back()->get_last_position(), get_mutable_attributes());
   return {};
 }
 

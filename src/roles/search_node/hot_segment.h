@@ -32,6 +32,7 @@ class HotSegment final : public ServedSegment {
   std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
   void link_rows(const std::stop_token& stop_token, std::size_t max_row_count) override;
   void link_first_rows() override;
+  void summarize_attributes() override;
   Result<AttributeValues> find_attributes(const ImageRow& row,
                                           LogPosition read_position) const override;
 

@@ -84,6 +84,8 @@ class ServedSegment {
   const columns::AttributeStore* get_attributes() const { return attributes_.get(); }
   // Loads the contents of Segment.attribute_file. Requires that no record was applied.
   Status load_attribute_file(std::string_view bytes);
+  // A load calls it once, before any record is applied. Filters are slow without it.
+  virtual void summarize_attributes() {}
   // `row` is a result of the index's find_image at `read_position`.
   virtual Result<AttributeValues> find_attributes(const ImageRow& /*row*/,
                                                   LogPosition /*read_position*/) const {

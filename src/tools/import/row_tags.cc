@@ -43,16 +43,17 @@ double estimate_attribute_bytes(const attributes::SharedSchema& schema, const In
                                 std::span<const ImageRow> product_sample) {
   // A cold segment stores the values again for each group of a product's photos.
   constexpr double kRunsPerProduct = 1.5;
-  constexpr double kIntegerBits = 25;
+  // The summary holds an integer as 16 bits, and every other bit once more.
+  constexpr double kIntegerBits = 21 + 16;
   constexpr double kBitsPerRow = 2;
   if (std::ranges::none_of(product_sample, &ImageRow::attribute_id)) return 0;
   const attributes::SharedSchema merged = add_row_tags(schema, scan).value_or(schema);
-  double bits_per_run = 1;
+  double bits_per_run = 2;
   for (const pb::Attribute& attribute : merged->get_message().attributes()) {
     if (attribute.target() != pb::ATTRIBUTE_TARGET_PRODUCT) continue;
     bits_per_run += attribute.type() == pb::ATTRIBUTE_TYPE_INTEGER
                         ? kIntegerBits
-                        : std::max(attribute.tags_size(), 2);
+                        : 2 * std::max(attribute.tags_size(), 2);
   }
   absl::flat_hash_set<ProductId> product_ids;
   for (const ImageRow& row : product_sample) product_ids.insert(row.product_id);

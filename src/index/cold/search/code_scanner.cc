@@ -120,25 +120,27 @@ void CodeScanner::mark_scanned(const Cell& cell) {
   }
 }
 
-void CodeScanner::scan_nodes(const cells::NodeBatch& batch, std::size_t begin, std::size_t end) {
+void CodeScanner::scan_nodes(std::span<const std::uint32_t> nodes,
+                             std::span<const std::uint32_t> cells, bool is_cell_scan) {
   constexpr int kFractionBits = 24;
-  for (std::size_t index = begin; index < end; ++index)
-    prefetch_record<sizeof(Cell)>(&resident_.cells[batch.cells[index]]);
+  for (const std::uint32_t cell : cells) prefetch_record<sizeof(Cell)>(&resident_.cells[cell]);
   advance_pipeline();
   const bool filters_first = is_filter_selective();
   const std::size_t max_pending_count =
       filters_first ? kMaxPendingNodeCount : 2 * simd::kMaxCodeBatchSize;
-  for (std::size_t index = begin; index < end;) {
-    const std::uint32_t cell_index = batch.cells[index];
+  for (std::size_t index = 0; index < nodes.size();) {
+    const std::uint32_t cell_index = cells[index];
     const Cell& cell = resident_.cells[cell_index];
-    is_cell_scanned_[cell_index] = true;
-    mark_scanned(cell);
+    if (is_cell_scan) {
+      is_cell_scanned_[cell_index] = true;
+      mark_scanned(cell);
+    }
     prefetch_record<sizeof(simd::FixedPointVector)>(&resident_.centroids[cell_index]);
     const std::uint64_t rows_per_node =
         (std::uint64_t{cell.row_count} << kFractionBits) / cell.node_count;
-    for (; index < end && batch.cells[index] == cell_index; ++index) {
+    for (; index < nodes.size() && cells[index] == cell_index; ++index) {
       if (pending_count_ >= max_pending_count) score_pending_nodes(simd::kMaxCodeBatchSize);
-      const std::uint32_t node = batch.nodes[index];
+      const std::uint32_t node = nodes[index];
       const std::uint32_t row =
           cell.first_row + ((node - cell.first_node) * rows_per_node >> kFractionBits);
       const NodeLocation& location =
@@ -148,9 +150,13 @@ void CodeScanner::scan_nodes(const cells::NodeBatch& batch, std::size_t begin, s
         filter_.prefetch_tag(row);
       } else {
         prefetch_code(node);
+        if (!is_cell_scan) prefetch_signs(location);
       }
     }
   }
+  if (is_cell_scan) return;
+  code_count_ += nodes.size();
+  work_ += nodes.size() * kRandomAccessCost / 2;
 }
 
 void CodeScanner::remove_failing_nodes() {

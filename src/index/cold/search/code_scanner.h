@@ -39,8 +39,10 @@ class CodeScanner {
               const ScanSettings& settings, const SegmentFilter& filter, CandidateSource& source,
               const CandidatePool& pool);
 
-  // Scans the elements [begin, end) of `batch`.
-  void scan_nodes(const cells::NodeBatch& batch, std::size_t begin, std::size_t end);
+  // Scores nodes, each with its cell. If the cell scan has found them, edges and listed rows skip
+  // those cells from then on.
+  void scan_nodes(std::span<const std::uint32_t> nodes, std::span<const std::uint32_t> cells,
+                  bool is_cell_scan);
   // Queues the blocks that no earlier edge led to.
   void queue_blocks(std::span<const Edge> edges);
   // Scores the queued blocks outside the scanned cells.

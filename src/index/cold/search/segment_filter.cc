@@ -7,11 +7,13 @@ namespace {
 
 // Finding, filtering and scoring a row at a random address.
 constexpr index::WorkUnits kListedRowCost = 40;
+constexpr index::WorkUnits kListedNodeCost = 60;
 
 }  // namespace
 
 index::WorkUnits ListPlan::estimate_cost() const {
-  return row_count * kListedRowCost + page_count * index::kPageReadCost + attribute_work;
+  return row_count * (lists_nodes ? kListedNodeCost : kListedRowCost) +
+         page_count * index::kPageReadCost + attribute_work;
 }
 
 SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query,
@@ -21,6 +23,7 @@ SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuer
       masks_(segment.get_masks()),
       query_(query),
       row_filter_(query, attributes),
+      node_filter_(index::NodeFilter::create(query, attributes, file_.get_row_count())),
       owner_count_(resident_.get_owner_count()),
       min_time_bucket_(resident_.find_time_bucket(query.min_uploaded_at_ms)),
       max_time_bucket_(resident_.find_time_bucket(query.max_uploaded_at_ms)),
@@ -91,6 +94,18 @@ std::optional<ListPlan> SegmentFilter::plan_query_list() const {
     const float share = row_filter_.estimate_attribute_share(0, row_count);
     plans.push_back({.row_count = static_cast<std::size_t>(share * static_cast<float>(row_count)),
                      .attribute_work = row_filter_.estimate_listing_work(0, row_count, share)});
+    if (node_filter_) {
+      const std::uint32_t node_count = resident_.get_node_count();
+      const std::uint32_t first_copy = resident_.graph_row_count;
+      const double listed_count = node_filter_->estimate_listed_count(node_count, share) +
+                                  node_filter_->estimate_mixed_run_count(share) +
+                                  share * static_cast<float>(row_count - first_copy);
+      plans.push_back(
+          {.row_count = static_cast<std::size_t>(listed_count),
+           .attribute_work = node_filter_->estimate_listing_work(node_count) +
+                             row_filter_.estimate_listing_work(first_copy, row_count, share),
+           .lists_nodes = true});
+    }
   }
   if (plans.empty()) return std::nullopt;
   return std::move(*std::ranges::min_element(plans, {}, &ListPlan::estimate_cost));
@@ -139,7 +154,11 @@ void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merch
 
 Result<std::vector<std::uint32_t>> SegmentFilter::list_rows(const ListPlan& plan) const {
   if (!plan.kind) {
-    std::vector<std::uint32_t> rows = row_filter_.list_attribute_rows(0, file_.get_row_count());
+    const std::uint32_t first_row = plan.lists_nodes ? resident_.graph_row_count : 0;
+    std::vector<std::uint32_t> rows =
+        row_filter_.list_attribute_rows(first_row, file_.get_row_count());
+    if (plan.lists_nodes)
+      std::ranges::copy(node_filter_->list_mixed_rows({0, first_row}), std::back_inserter(rows));
     std::erase_if(rows, [&](auto row) { return resident_.is_padding(resident_.get_tag(row)); });
     return rows;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/cold/search/cold_segment.h"
+#include "index/common/node_filter.h"
 #include "index/common/row_filter.h"
 
 namespace kestrel::cold {
@@ -20,6 +21,7 @@ struct ListPlan {
   std::size_t row_count = 0;
   std::size_t page_count = 0;
   index::WorkUnits attribute_work = 0;
+  bool lists_nodes = false;  // Those that the node filter admits. row_count then counts them.
 };
 
 // Borrows `segment` and `query`. Not thread-safe.
@@ -29,6 +31,7 @@ class SegmentFilter {
                 const columns::AttributeStore* attributes = nullptr);
 
   const index::RowFilter& get_row_filter() const { return row_filter_; }
+  const std::optional<index::NodeFilter>& get_node_filter() const { return node_filter_; }
   bool is_visible(std::uint32_t owner_index) const {
     return owner_index < owner_count_ &&
            query_.visibility->contains(resident_.ordinals_by_owner[owner_index]);
@@ -72,7 +75,8 @@ class SegmentFilter {
   std::optional<ListPlan> plan_query_list() const;
   // Evaluates every merchant of the segment. Returns no plan if most rows are visible.
   std::optional<ListPlan> plan_visibility_list() const;
-  // Returns the listed rows, which need not pass. Blocks on the plan's reads.
+  // Returns the listed rows, which need not pass. Blocks on the plan's reads. If it lists
+  // nodes, these are the rows of the mixed ones.
   Result<std::vector<std::uint32_t>> list_rows(const ListPlan& plan) const;
 
  private:
@@ -88,6 +92,7 @@ class SegmentFilter {
   const SegmentMasks& masks_;
   const index::SearchQuery& query_;
   const index::RowFilter row_filter_;
+  const std::optional<index::NodeFilter> node_filter_;
   const std::uint32_t owner_count_;
   const std::uint32_t min_time_bucket_;
   const std::uint32_t max_time_bucket_;

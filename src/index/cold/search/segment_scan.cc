@@ -8,6 +8,8 @@ using index::WorkUnits;
 // A dominant merchant interrupts the scan only between steps, and all its rows are scored until
 // then.
 constexpr std::size_t kNodesPerStep = 256;
+// The nearest nodes bypass the node filter, so that routing learns the scores of hidden rows.
+constexpr std::size_t kUnfilteredNodeCount = 1024;
 constexpr std::size_t kSelectedCellsPerStep = 256;
 constexpr std::size_t kSelectedChunksPerStep = 128;
 constexpr std::size_t kListedRowsPerStep = 1024;
@@ -41,7 +43,7 @@ SegmentScan::SegmentScan(const PassContext& context, index::SearchTarget& search
       has_planned_by_visibility_(!context.query.merchant_ids.empty()) {}
 
 WorkUnits SegmentScan::get_work() const {
-  return kSegmentCost + scanner.get_work() + (chunks_ ? chunks_->get_work() : 0);
+  return kSegmentCost + filter_work_ + scanner.get_work() + (chunks_ ? chunks_->get_work() : 0);
 }
 
 std::uint64_t SegmentScan::get_code_count() const {
@@ -79,9 +81,11 @@ void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances
 }
 
 void SegmentScan::scan_far_cells() {
-  if (!cell_search_ || is_listed_ || !finish_step()) return;
-  cell_search_->scan_far_groups().IgnoreError();
-  scan_selected_chunks();
+  if (cell_search_ && !is_listed_ && finish_step()) {
+    cell_search_->scan_far_groups().IgnoreError();
+    scan_selected_chunks();
+  }
+  if (filter.get_node_filter()) scan_changed_nodes();
 }
 
 // Filters only move the bound, so they never make a query far. A list ends the scan early.
@@ -94,9 +98,32 @@ void SegmentScan::declare_far_work() {
   }
 }
 
+WorkUnits SegmentScan::filter_nodes(const cells::NodeBatch& batch) {
+  admitted_nodes_.assign(batch.nodes.begin(), batch.nodes.end());
+  const WorkUnits work = filter.get_node_filter()->filter_nodes(admitted_nodes_);
+  admitted_cells_.resize(admitted_nodes_.size());
+  for (std::size_t rank = 0, count = 0; count < admitted_nodes_.size(); ++rank) {
+    admitted_cells_[count] = batch.cells[rank];
+    count += batch.nodes[rank] == admitted_nodes_[count] ? 1 : 0;
+  }
+  return work;
+}
+
 Status SegmentScan::score_nodes(const cells::NodeBatch& batch) {
-  for (std::size_t begin = 0; begin < batch.nodes.size(); begin += kNodesPerStep) {
-    scanner.scan_nodes(batch, begin, std::min(begin + kNodesPerStep, batch.nodes.size()));
+  std::span nodes = batch.nodes;
+  std::span cells = batch.cells;
+  if (filter.get_node_filter() && unfiltered_count_ >= kUnfilteredNodeCount) {
+    filter_work_ += filter_nodes(batch);
+    nodes = admitted_nodes_;
+    cells = admitted_cells_;
+  } else {
+    unfiltered_count_ += nodes.size();
+  }
+  // A batch that the filter has emptied may still make a list cheaper.
+  for (std::size_t begin = 0; begin == 0 || begin < nodes.size(); begin += kNodesPerStep) {
+    const std::size_t count = std::min(kNodesPerStep, nodes.size() - begin);
+    scanner.scan_nodes(nodes.subspan(begin, count), cells.subspan(begin, count),
+                       /*is_cell_scan=*/true);
     // Without a bound, the next cells would pass whole.
     if (context_.pool.get_admission_bound() == kLowestScore) scanner.drain_pipeline();
     if (should_list_rows()) list_rows();
@@ -167,6 +194,8 @@ void SegmentScan::list_rows() {
   context_.pool.get_collector().assume_hidden_neighbors();
   scanner.start_list(settings_.list_rule);
   if (!finish_step(plan.page_count * index::kPageReadCost)) return;
+  if (plan.lists_nodes)
+    scan_listed_nodes(filter.get_node_filter()->list_nodes(file.resident.get_node_count()));
   context_.statistics.page_read_count += plan.page_count;
   context_.statistics.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
   const auto rows = filter.list_rows(plan);
@@ -174,6 +203,28 @@ void SegmentScan::list_rows() {
   if (!rows.ok()) return;
   if (plan.kind == kByTime) source.set_time_exact();
   scan_rows(*rows);
+}
+
+void SegmentScan::scan_listed_nodes(std::span<const std::uint32_t> nodes) {
+  const std::span ranges = file.resident.cell_index->node_ranges.get_span();
+  std::array<std::uint32_t, kNodesPerStep> cells;
+  std::uint32_t cell = 0;
+  while (finish_step() && !nodes.empty()) {
+    const std::size_t count = std::min(kNodesPerStep, nodes.size());
+    for (std::size_t rank = 0; rank < count; ++rank) {
+      while (nodes[rank] >= ranges[cell].first_node + ranges[cell].node_count) ++cell;
+      cells[rank] = cell;
+    }
+    scanner.scan_nodes(nodes.first(count), {cells.data(), count}, /*is_cell_scan=*/false);
+    nodes = nodes.subspan(count);
+  }
+}
+
+void SegmentScan::scan_changed_nodes() {
+  std::vector<std::uint32_t> nodes = filter.get_node_filter()->list_changed_nodes();
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  scan_listed_nodes(nodes);
 }
 
 void SegmentScan::scan_rows(std::span<const std::uint32_t> rows) {

@@ -62,6 +62,11 @@ class SegmentScan final : private cells::NodeScorer {
   bool has_resident_list() const;
   index::WorkUnits count_scan_work() const;
   void scan_selected_chunks();
+  // Returns the work. The result is in admitted_nodes_ and admitted_cells_.
+  index::WorkUnits filter_nodes(const cells::NodeBatch& batch);
+  // `nodes` must ascend.
+  void scan_listed_nodes(std::span<const std::uint32_t> nodes);
+  void scan_changed_nodes();
   void scan_rows(std::span<const std::uint32_t> rows);
 
   const PassContext& context_;
@@ -73,6 +78,10 @@ class SegmentScan final : private cells::NodeScorer {
   // For a resident list. It replaces the sign scan once that has cost as much as decoding the list.
   std::optional<ChunkSelection> chunks_;
   std::size_t queued_cell_count_ = 0;  // Of chunks_.
+  std::vector<std::uint32_t> admitted_nodes_;
+  std::vector<std::uint32_t> admitted_cells_;
+  std::size_t unfiltered_count_ = 0;
+  index::WorkUnits filter_work_ = 0;
   bool has_planned_by_visibility_;
   bool is_listed_ = false;  // Every passing row has been scored.
 };
