@@ -87,6 +87,7 @@ class MemoryLimitTest : public SearchNodeFixture {
 
   // Each replay of the log holds `load_buffer_bytes_` for a whole reconciliation.
   void add_load_buffers() {
+    options.max_replay_cache_bytes = 0;
     options.read_records = [this](const auto& range, const auto& visit) {
       const std::uint64_t byte_count = load_buffer_bytes_;
       ++replay_count_;

@@ -24,6 +24,7 @@ struct NodeOptions {
   Path cache_directory;
   std::shared_ptr<store::ObjectStore> store;
   RecordReader read_records;
+  std::uint64_t max_replay_cache_bytes = 128 << 20;  // A node with little memory uses less.
   // Runs on a background thread whenever a segment starts or stops being served, and during a
   // burst of writes, which the log leader admits as the node reports them applied.
   std::function<void()> request_heartbeat = [] {};

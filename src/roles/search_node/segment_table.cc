@@ -27,6 +27,8 @@ constexpr std::uint64_t kMaxRowChangeCount = 3'000'000;
 constexpr std::uint64_t kRowChangesPerAttributeChange = 2;  // By their memory.
 // The history of the rules may take this fraction of the node's memory, besides its newest change.
 constexpr std::uint64_t kRuleHistoryDivisor = 16;
+// The records that loads share may take this fraction of the node's memory.
+constexpr std::uint64_t kReplayCacheDivisor = 32;
 constexpr auto kSegmentExpiryInterval = std::chrono::milliseconds(250);
 
 std::size_t get_apply_thread_count(const NodeOptions& options) {
@@ -61,6 +63,8 @@ bool add_relistings(const DecodedRecord& record, absl::flat_hash_set<ProductId>&
 SegmentTable::SegmentTable(const NodeOptions& options)
     : options_(options),
       apply_pool_("record-apply", get_apply_thread_count(options) - 1, SIZE_MAX),
+      replay_cache_(options.read_records, std::min(options.memory_limit_bytes / kReplayCacheDivisor,
+                                                   options.max_replay_cache_bytes)),
       state_{.segments = std::make_shared<SegmentMap>()} {}
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
@@ -109,6 +113,7 @@ void SegmentTable::apply_pending_batch() {
 void SegmentTable::expire_history(Clock::time_point now) {
   if (!position_samples_.empty() && now - position_samples_.back().time < kSegmentExpiryInterval)
     return;
+  replay_cache_.expire_spans(now);
   const MutexLock lock(writer_mutex_);
   position_samples_.push_back({now, state_.applied_position});
   LogPosition position = 0;
@@ -259,8 +264,7 @@ Status SegmentTable::replay_from_log(ServedSegment& segment, LogPosition through
                                       .through_position = through_position,
                                       .with_vectors = segment.get_appended_partition().has_value()};
   RecordBatch records;
-  RETURN_IF_ERROR(options_.read_records(range, [&](const pb::Record& record) {
-    if (stop_token.stop_requested()) return make_cancellation_error();
+  RETURN_IF_ERROR(replay_cache_.read_records(range, stop_token, [&](const pb::Record& record) {
     records.push_back(std::make_shared<DecodedRecord>(record));
     if (!is_batch_full(records)) return Status();
     RETURN_IF_ERROR(replay_batch(segment, std::exchange(records, {})));

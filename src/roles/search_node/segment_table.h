@@ -16,6 +16,7 @@
 #include "cluster/proto/search.pb.h"
 #include "cluster/visibility/filter_resolver.h"
 #include "roles/search_node/node_options.h"
+#include "roles/search_node/replay_cache.h"
 #include "roles/search_node/served_segment.h"
 #include "roles/search_node/vector_subscription.h"
 
@@ -99,6 +100,7 @@ class SegmentTable {
   std::atomic<LogPosition> oldest_readable_position_ = 0;
   std::atomic<bool> is_memory_full_ = false;
   WorkerPool apply_pool_;
+  ReplayCache replay_cache_;
 
   // Only the log follower uses these.
   std::deque<PositionSample> position_samples_;
