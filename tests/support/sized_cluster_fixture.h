@@ -152,6 +152,7 @@ class SizedClusterFixture : public PlannerFixture {
   PerTier<double> memory_bytes_per_row = {150, 33};
   double cold_disk_bytes_per_row = 171;
   bool checks_disk_space = false;  // A cold node then refuses a file that does not fit.
+  double search_cpu_seconds = 0;   // Of one search of a partition, besides cpu_share.
   double cpu_share = 0;            // Of its machine, for each node.
 
  private:
@@ -171,8 +172,9 @@ class SizedClusterFixture : public PlannerFixture {
   void complete_status(pb::NodeStatus& status) override {
     const auto found = machines.find(status.machine());
     if (found == machines.end()) return;
-    status.set_cpu_seconds(status.cpu_seconds() +
-                           cpu_share * status.thread_count() * kStepMs / 1000);
+    status.set_cpu_seconds(
+        status.cpu_seconds() + cpu_share * status.thread_count() * kStepMs / 1000 +
+        search_cpu_seconds * std::exchange(new_search_counts_[status.name()], 0));
     if (status.role() != "hot" && status.role() != "cold") return;
     Machine& machine = found->second;
     const Tier tier = status.role() == "hot" ? kHot : kCold;
@@ -245,8 +247,10 @@ class SizedClusterFixture : public PlannerFixture {
     const auto& partition = *manifest::find_by_id(manifest::get_layout(current, tier).partitions(),
                                                   segment.partition_id());
     double& search_count = search_counts_[{node_name, segment.segment_id()}];
-    search_count +=
+    const double new_count =
         searches_per_second[partition.id()] * kStepMs / 1000.0 / partition.replicas_size();
+    search_count += new_count;
+    new_search_counts_[node_name] += new_count;
     segment.set_search_count(search_count);
   }
 
@@ -261,6 +265,7 @@ class SizedClusterFixture : public PlannerFixture {
   }
 
   std::map<std::pair<std::string, SegmentId>, double> search_counts_;
+  std::map<std::string, double> new_search_counts_;               // Since the node's last status.
   std::map<std::string, std::map<SegmentId, double>> downloads_;  // Bytes so far, by node.
 };
 

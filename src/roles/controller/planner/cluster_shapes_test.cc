@@ -218,6 +218,25 @@ TEST_F(SharedMachineTest, FullClusterBalancesSearchesByMovingFewReplicas) {
   EXPECT_EQ(current.version(), version) << "idle hours and a new controller move nothing back";
 }
 
+TEST_F(SharedMachineTest, ViralProductGainsReplicasWithinSecondsIfItsSearchesCostCpuTime) {
+  add_machines(16, kSmallMachine);
+  settings.partition_max_rows = 4'000'000;
+  import_rows(200'000'000, 100'000'000, 150);
+  ASSERT_TRUE(run_until([&] { return is_settled(); }, 600));
+  for (const auto& partition : current.hot().partitions())
+    searches_per_second[partition.id()] = 450.0 / current.hot().partitions_size();
+  const auto get_extra_count = [&] { return current.hot().partitions(0).extra_replica_count(); };
+  searches_per_second[current.hot().partitions(0).id()] += 450;
+  search_cpu_seconds = 20e-6;
+  run_for_seconds(70);
+  EXPECT_EQ(get_extra_count(), 0U);
+  EXPECT_GT(compute_load_ratio(""), 3);
+  search_cpu_seconds = 1e-3;
+  EXPECT_TRUE(run_until([&] { return get_extra_count() > 0; }, 11));
+  run_for_seconds(300);
+  EXPECT_LT(compute_load_ratio(""), 1.5);
+}
+
 TEST_F(SharedMachineTest, UnevenSearchesOnManyMachinesMoveLittleAndGradually) {
   add_machines(32, {2, 7.7, 24});
   import_rows(1'500'000'000, 375'000'000, 150);

@@ -1,6 +1,7 @@
 #include "roles/gateway/query/node_health.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/log_client/poll_schedule.h"
 
@@ -25,6 +26,10 @@ constexpr auto kApplyMargin = 30ms;
 // all of a loop's attempts, so several are outstanding even if none waits. See
 // journal/local-replica.md.
 constexpr double kPreferredWeight = 0.125;
+// A loop sees only its own attempts, and latency shows load only once reads queue. So the cost also
+// grows with the square of the node's CPU share plus this. See journal/viral-product.md.
+constexpr double kNegligibleCpuShare = 0.03;
+constexpr Seconds kCpuShareAveragingTime{1};
 
 }  // namespace
 
@@ -48,6 +53,11 @@ void NodeHealth::finish_attempt(bool has_response, std::optional<Clock::duration
     latency_updated_at_ = now;
   }
   finish_call(has_response, now);
+}
+
+void NodeHealth::observe_cpu_share(double share, Clock::time_point now) {
+  const double weight = (now - std::exchange(cpu_share_updated_at_, now)) / kCpuShareAveragingTime;
+  cpu_share_ += std::min(weight, 1.0) * (share - cpu_share_);
 }
 
 bool NodeHealth::is_probe_due(Clock::time_point now) const {
@@ -112,7 +122,9 @@ double NodeHealth::estimate_cost(bool is_preferred, Clock::duration suspect_dela
   const double age = Seconds(now - latency_updated_at_).count();
   const double weight = is_preferred ? kPreferredWeight : 1;
   const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + weight * suspect_delay / 2;
-  return (1 + weight * outstanding_count_) * latency.count();
+  const double share_age = (now - cpu_share_updated_at_) / kCpuShareAveragingTime;
+  const double load = kNegligibleCpuShare + cpu_share_ / std::max(1.0, share_age);
+  return (1 + weight * outstanding_count_) * latency.count() * load * load;
 }
 
 LogPosition NodeHealth::estimate_position(const PositionHistory& history,

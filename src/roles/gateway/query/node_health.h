@@ -56,6 +56,8 @@ class NodeHealth {
   void observe_answer(Clock::time_point sent_at) {
     newest_answered_at_ = std::max(newest_answered_at_, sent_at);
   }
+  // See pb::ReadResponse.
+  void observe_cpu_share(double share, Clock::time_point now);
   // Whether the node has answered an attempt sent after `sent_at`, and has applied `read_position`.
   bool has_answered_since(Clock::time_point sent_at, LogPosition read_position) const {
     return newest_answered_at_ > sent_at && applied_position_ >= read_position;
@@ -75,7 +77,7 @@ class NodeHealth {
                     Clock::time_point now) const;
   bool has_unready_segment(std::span<const SegmentId> segment_ids) const;
   // A relative estimate of the latency of one more attempt. A preferred node costs less, until it
-  // is slower than the others or has many more outstanding attempts.
+  // is slower than the others or has many more outstanding attempts. A busier node costs more.
   double estimate_cost(bool is_preferred, Clock::duration suspect_delay,
                        Clock::time_point now) const;
   // Returns a position that the node has very probably applied.
@@ -100,6 +102,8 @@ class NodeHealth {
   Clock::time_point recovering_until_;
   Clock::duration mean_latency_ = {};
   Clock::time_point latency_updated_at_;
+  double cpu_share_ = 0;  // A moving average.
+  Clock::time_point cpu_share_updated_at_;
   LogPosition applied_position_ = 0;
   Clock::time_point position_reported_at_;
   Clock::duration lag_ = {};  // Behind the gateway, when applied_position_ was reported.

@@ -136,6 +136,7 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     limit.share_overload(policy.overloaded_until);
     contention_.add_response(attempt.tier, *response, now.steady);
     attempt.node->observe_answer(attempt.sent_at);
+    attempt.node->observe_cpu_share(response->cpu_share(), now.steady);
     // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.
     if (latency && (*latency > attempt.hedge_delay->get_hedge_delay() ||
                     std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0)) {

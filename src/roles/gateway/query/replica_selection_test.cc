@@ -56,6 +56,14 @@ TEST_F(ZoneSelectionTest, ExtraAttemptLeavesTheZoneOfTheFirstIfItCan) {
   EXPECT_THAT(list_selected_ids(nodes[0]), ElementsAre(1));
 }
 
+TEST_F(ZoneSelectionTest, BusyNodeIsAvoidedUntilItsReportIsOld) {
+  add_nodes({"a", "b", "b"}, "a");
+  nodes[0]->observe_cpu_share(0.6, now);
+  nodes[1]->observe_cpu_share(0.3, now);
+  nodes[2]->observe_cpu_share(0.6, now - std::chrono::seconds(2));
+  EXPECT_THAT(list_selected_ids(), ElementsAre(1, 2));
+}
+
 TEST_F(ZoneSelectionTest, NodesWithoutAZoneShareNone) {
   add_nodes({"", "", "a"}, "");
   EXPECT_THAT(list_selected_ids(), ElementsAre(0, 1, 2));
