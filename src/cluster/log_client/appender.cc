@@ -31,9 +31,11 @@ pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& op
   std::array<unsigned char, kIdBytes> bytes;
   KESTREL_CHECK(RAND_bytes(bytes.data(), kIdBytes) == 1, "no random bytes for request_id");
   identity.set_request_id(bytes.data(), kIdBytes);
+  // The leader also shares the capacity for uploads by it.
+  if (!options.idempotency_key.empty() || write.has_upload_images())
+    identity.set_key_owner(options.key_owner);
   if (!options.idempotency_key.empty()) {
     identity.set_key_hash(compute_sha256(options.idempotency_key).substr(0, kIdBytes));
-    identity.set_key_owner(options.key_owner);
     identity.set_request_fingerprint(options.request_fingerprint);
     identity.set_fingerprint(compute_checksum(write.SerializeAsString()));
   }

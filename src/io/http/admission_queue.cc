@@ -23,6 +23,9 @@ constexpr std::size_t kMinRequestBytes = 4 << 10;
 // Except for uploads, a client may always have this many requests in progress, so that its
 // delisting need not wait for its large visibility write.
 constexpr std::size_t kMinClientRequestCount = 8;
+// A client may always have this fraction of the window in uploads, so that another client's large
+// ones do not limit it to one at a time.
+constexpr std::size_t kClientWindowDivisor = 16;
 constexpr std::size_t kMinBlockingBodyBytes = 2 << 20;
 
 std::size_t get_charged_bytes(const Connection& connection) {
@@ -66,14 +69,22 @@ void AdmissionQueue::schedule_early_refusal(const std::shared_ptr<Connection>& c
 }
 
 void AdmissionQueue::record_reservation(const Connection& connection) {
-  get_state(connection.get_flow().request_class).in_progress_bytes +=
-      connection.get_reserved_response_bytes();
+  charge_bytes(connection, connection.get_reserved_response_bytes());
+}
+
+void AdmissionQueue::charge_bytes(const Connection& connection, std::ptrdiff_t byte_count) {
+  const Flow flow = connection.get_flow();
+  ClassState& state = get_state(flow.request_class);
+  state.in_progress_bytes += byte_count;
+  if (flow.request_class != RequestClass::kWrite) return;
+  if ((state.client_bytes[flow.client_id] += byte_count) == 0)
+    state.client_bytes.erase(flow.client_id);
 }
 
 void AdmissionQueue::finish_request(const Connection& connection) {
   ClassState& state = get_state(connection.get_flow().request_class);
   state.in_progress.decrement_count(connection.get_flow().client_id);
-  state.in_progress_bytes -= get_charged_bytes(connection);
+  charge_bytes(connection, -static_cast<std::ptrdiff_t>(get_charged_bytes(connection)));
   if (!state.waiting.is_empty()) schedule_round();
 }
 
@@ -94,16 +105,18 @@ bool AdmissionQueue::can_start(const Flow& flow) {
   const ClassState& state = get_state(flow.request_class);
   if (state.paused_until.contains(flow.client_id)) return false;
   if (flow.request_class == RequestClass::kRead) return true;
-  const std::size_t min_count =
-      flow.request_class == RequestClass::kWrite ? 1 : kMinClientRequestCount;
-  return state.in_progress_bytes < limits_.window_bytes ||
-         state.in_progress.get_count(flow.client_id) < min_count;
+  if (state.in_progress_bytes < limits_.window_bytes) return true;
+  if (flow.request_class != RequestClass::kWrite)
+    return state.in_progress.get_count(flow.client_id) < kMinClientRequestCount;
+  const auto bytes = state.client_bytes.find(flow.client_id);
+  return bytes == state.client_bytes.end() ||
+         bytes->second < limits_.window_bytes / kClientWindowDivisor;
 }
 
 void AdmissionQueue::start_request(Connection& connection) {
   ClassState& state = get_state(connection.get_flow().request_class);
   state.in_progress.increment_count(connection.get_flow().client_id);
-  state.in_progress_bytes += get_charged_bytes(connection);
+  charge_bytes(connection, get_charged_bytes(connection));
   if (connection.get_request().body.size() < kMinBlockingBodyBytes)
     return connection.start_handler();
   const ClientId client_id = connection.get_flow().client_id;

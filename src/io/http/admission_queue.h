@@ -47,6 +47,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
                                       /*max_fifo_length=*/512};
     ClientCounts in_progress;
     std::size_t in_progress_bytes = 0;
+    absl::flat_hash_map<ClientId, std::size_t> client_bytes;  // Only for writes, and without zeros.
     absl::flat_hash_map<ClientId, Deadline> paused_until;
   };
 
@@ -55,6 +56,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // For a read whose refusal is due before the queue's timeout.
   void schedule_early_refusal(const std::shared_ptr<Connection>& connection);
   bool can_start(const Flow& flow);
+  void charge_bytes(const Connection& connection, std::ptrdiff_t byte_count);
   void start_request(Connection& connection);
   void schedule_round();
   void run_round();

@@ -128,6 +128,21 @@ TEST_F(OverloadTest, FullWriteWindowDelaysUploadsOfItsClientOnly) {
   EXPECT_THAT(exchange_text(second, ""), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(OverloadTest, FullWriteWindowLeavesAnotherClientASixteenthOfIt) {
+  constexpr int kWindowRequestCount = 48;
+  options.limits.window_bytes = kWindowRequestCount * (4 << 10);
+  options.limits.write_queue_timeout = 1h;
+  const auto flood = send_copies(kWindowRequestCount, make_request("/write", "a", "hold"));
+  ASSERT_TRUE(wait_until([&] { return held_count == kWindowRequestCount; }));
+  const auto others = send_copies(4, make_request("/write", "bb", "hold"));
+  ASSERT_TRUE(wait_until([&] { return held_count >= kWindowRequestCount + 3; }));
+  expect_status("/write", "ccc", 200);
+  EXPECT_EQ(held_count, kWindowRequestCount + 3);
+  release_writes();
+  EXPECT_TRUE(wait_until([&] { return held_count == kWindowRequestCount + 4; }));
+  release_writes();
+}
+
 TEST_F(OverloadTest, LargeListsFillTheirWindowAndDelayNoOtherRead) {
   options.limits.read_queue_timeout = 1h;
   auto lists = send_copies(9, make_request("/list", "a", "hold"));

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/tier.h"
 
@@ -73,7 +74,9 @@ void ApplyBacklog::record_heartbeat(const pb::NodeStatus& status, Clock::time_po
 bool ApplyBacklog::has_full_window(const Node& node, Priority priority) const {
   const std::uint64_t applied_work = node.reports.back().work;
   const std::uint64_t window = std::max(kMinWindow, applied_work - node.reports.front().work);
-  const std::uint64_t reserve = static_cast<unsigned>(priority) * std::max(kMinWindow, window / 2);
+  constexpr std::array kReserveQuarters = {0, 3, 4, 8};  // By Priority.
+  const std::uint64_t reserve =
+      kReserveQuarters[static_cast<std::size_t>(priority)] * std::max(kMinWindow, window / 2) / 4;
   return admitted_work_ - applied_work >= window + reserve;
 }
 
@@ -100,11 +103,13 @@ bool ApplyBacklog::has_capacity(Priority priority, bool is_upload, Clock::time_p
     return now - node.reports.back().time <= kSilenceTimeout && now >= node.ignored_until &&
            (!node.is_cold || recent_work >= kMinWindow);
   };
+  const std::uint64_t max_unlinked_row_count =
+      kMaxUnlinkedRowCount + (priority == Priority::kLow ? 0 : kLightUploadRowCount);
   const auto is_full = [&](const Node& node) {
     const std::uint64_t unlinked_row_count =
         node.unlinked_row_count + admitted_work_ - node.reports.back().work;
     return has_full_window(node, priority) ||
-           (is_upload && !node.is_cold && unlinked_row_count >= kMaxUnlinkedRowCount);
+           (is_upload && !node.is_cold && unlinked_row_count >= max_unlinked_row_count);
   };
   const auto is_full_gateway = [&](const auto& entry) {
     return entry.second.is_gateway && is_counted(entry.second) && is_full(entry.second);

@@ -13,7 +13,8 @@
 namespace kestrel::log {
 
 // Each priority may use a part of the backlog that the lower ones cannot fill.
-enum class Priority : std::uint8_t { kLow, kMedium, kHigh };
+// kLightUpload is that of the uploads of a light key: see UploadShares.
+enum class Priority : std::uint8_t { kLow, kLightUpload, kMedium, kHigh };
 
 // Tracks the work that the leader has admitted and the nodes have not applied. One unit of work is
 // about one uploaded image. A node's window is the work that it applied in the last 0.7 s, so its
@@ -26,6 +27,7 @@ class ApplyBacklog {
   static constexpr std::uint64_t kMinWindow = 4'000;
   // Searches scan unlinked rows. This many cost about as much as a few graph searches.
   static constexpr std::uint64_t kMaxUnlinkedRowCount = 60'000;
+  static constexpr std::uint64_t kLightUploadRowCount = 15'000;  // Beyond those.
   // About 50 MB, and 2% of a core over the 10 s of history.
   static constexpr std::uint64_t kMaxRetainedRowChangeCount = 2'000'000;
 
@@ -36,7 +38,8 @@ class ApplyBacklog {
   // `status` is that of a search node or a gateway.
   void record_heartbeat(const pb::NodeStatus& status, Clock::time_point now);
 
-  // Requires a backlog below the window, plus half a window or kMinWindow for each higher priority.
+  // Requires a backlog below the window, plus half a window or kMinWindow for each higher priority,
+  // and 3/4 of that for kLightUpload.
   // A node does not count while it makes no progress, or while it catches up afterwards. Cold nodes
   // never limit the rate to less than kMinWindow per second. An upload also needs a hot node whose
   // unlinked rows and backlog together are below kMaxUnlinkedRowCount. For Priority::kLow, every

@@ -28,10 +28,15 @@ constexpr auto kPromotionDelay = 1500ms;
 constexpr auto kRelistingYieldDuration = 100ms;
 // A queue counts as overloaded for this long after a refusal. It exceeds both timeouts.
 constexpr auto kOverloadDuration = 3s;
-// Writes of low priority and the others each have this limit, beyond which their largest is
-// refused. It allows 10,000 writes, or about 300 MB.
+// Writes of low priority, light uploads and the others each have this limit, beyond which their
+// largest is refused. It allows 10,000 writes, or about 300 MB.
 constexpr std::uint64_t kMaxQueueCharge = 500'000;
 constexpr std::uint64_t kMinChargePerWrite = 50;
+// The reserve of the hot tier for other keys lasts for a handoff at the evening peak. It is far
+// below the headroom at which a handoff starts.
+constexpr std::uint64_t kHotReserveDivisor = 50;
+constexpr std::uint64_t kMaxHotReserveRows = 2'000'000;
+constexpr std::uint64_t kMaxSmallUploadWork = 100;
 
 std::uint64_t get_size(const WriteCost& cost) { return std::max(cost.work, cost.rule_work); }
 
@@ -40,7 +45,7 @@ std::uint64_t get_queue_charge(const WriteCost& cost) {
 }
 
 std::size_t get_queue_index(const WriteCost& cost) {
-  return cost.priority == Priority::kLow ? 0 : 1;
+  return std::min(static_cast<std::size_t>(cost.priority), std::size_t{2});
 }
 
 std::uint64_t count_list_items(const pb::VisibilityChanges& changes) {
@@ -154,10 +159,26 @@ void WritePacer::record_admission(const WriteCost& cost) {
   if (cost.delisted_products) toggles_.record_delisting(*cost.delisted_products);
 }
 
+bool WritePacer::prioritize_write(WriteCost& cost, std::uint64_t key_owner,
+                                  const pb::Manifest& manifest, std::uint64_t uploaded_image_count,
+                                  Clock::time_point now) {
+  if (!cost.is_upload) return true;
+  const std::lock_guard lock(mutex_);
+  if (upload_shares_.add_upload(key_owner, cost.work, now)) {
+    cost.priority = Priority::kLightUpload;
+    return true;
+  }
+  const std::uint64_t reserved_rows =
+      std::min(manifest.hot_capacity_rows() / kHotReserveDivisor, kMaxHotReserveRows);
+  return upload_shares_.get_key_count() == 1 || cost.work <= kMaxSmallUploadWork ||
+         uploaded_image_count + cost.work + reserved_rows <= manifest.upload_limit();
+}
+
 bool WritePacer::try_admit_write(const WriteCost& cost, Clock::time_point now) {
   if (cost.work == 0) return true;
   const std::lock_guard lock(mutex_);
-  const bool is_next = cost.priority == Priority::kHigh || waiting_writes_.empty() ||
+  const bool is_next = cost.priority == Priority::kHigh ||
+                       cost.priority == Priority::kLightUpload || waiting_writes_.empty() ||
                        get_size(cost) < waiting_writes_.begin()->first;
   if (!is_next || !has_capacity(cost, get_priority(cost, 0s, now), now) ||
       check_toggle(cost, now)) {

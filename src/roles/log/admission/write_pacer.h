@@ -9,6 +9,7 @@
 #include "roles/log/admission/apply_backlog.h"
 #include "roles/log/admission/change_tracker.h"
 #include "roles/log/admission/toggle_tracker.h"
+#include "roles/log/admission/upload_shares.h"
 
 namespace kestrel::log {
 
@@ -44,6 +45,11 @@ class WritePacer {
  public:
   using Decision = std::function<void(bool is_admitted)>;
 
+  // Call it once for each write, first. Raises the priority of a light key's upload. Returns false
+  // if the write must be refused: a heavy key's large uploads leave the last rows of the hot tier
+  // to the other keys. `uploaded_image_count` is that of the log.
+  bool prioritize_write(WriteCost& cost, std::uint64_t key_owner, const pb::Manifest& manifest,
+                        std::uint64_t uploaded_image_count, Clock::time_point now);
   // Returns false if the write would have to wait. The caller of an admitted write must report it
   // to finish_write.
   bool try_admit_write(const WriteCost& cost, Clock::time_point now);
@@ -80,12 +86,13 @@ class WritePacer {
   ApplyBacklog rule_backlog_;
   ToggleTracker toggles_;
   ChangeTracker changes_;
+  UploadShares upload_shares_;
   std::multimap<std::uint64_t, WaitingWrite> waiting_writes_;  // By size.
   // Until then, small relistings have low priority, because a larger removal found no capacity.
   Deadline relistings_yield_until_;
-  // Of low priority, and of the others.
-  std::array<std::uint64_t, 2> waiting_charges_{};
-  std::array<Clock::time_point, 2> last_refusal_times_{};
+  // Of low priority, of light uploads, and of the others.
+  std::array<std::uint64_t, 3> waiting_charges_{};
+  std::array<Clock::time_point, 3> last_refusal_times_{};
 };
 
 }  // namespace kestrel::log

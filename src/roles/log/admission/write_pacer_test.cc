@@ -141,6 +141,64 @@ TEST_F(WritePacerTest, SmallWritesAndRemovalsPassABurstOfUploads) {
   EXPECT_EQ(small_upload.refused_count + large_removal.refused_count, 0);
 }
 
+class KeyShareTest : public WritePacerTest {
+ protected:
+  KeyShareTest() {
+    manifest_.set_hot_capacity_rows(1'000'000);
+    manifest_.set_upload_limit(1'000'000);
+  }
+
+  // Returns nothing if the upload is refused.
+  std::optional<WriteCost> prioritize_upload(std::uint64_t key_owner, std::uint64_t image_count) {
+    WriteCost cost{image_count, Priority::kLow, /*is_upload=*/true};
+    if (!pacer_.prioritize_write(cost, key_owner, manifest_, uploaded_count_, now_)) return {};
+    return cost;
+  }
+
+  bool try_upload(std::uint64_t key_owner, std::uint64_t image_count) {
+    const std::optional<WriteCost> cost = prioritize_upload(key_owner, image_count);
+    if (!cost || !pacer_.try_admit_write(*cost, now_)) return false;
+    pacer_.finish_write(*cost, position_ += image_count, now_);
+    return true;
+  }
+
+  pb::Manifest manifest_;
+  std::uint64_t uploaded_count_ = 0;
+};
+
+TEST_F(KeyShareTest, BackfillDelaysNoUploadOfAnotherKeyWhateverItsBatchSize) {
+  nodes_ = {{"hot", 10'000}};
+  run_clients(kStep);
+  for (const std::uint64_t batch_size : {1000, 4}) {
+    for (int step = 0; step < 200; ++step) {
+      while (try_upload(1, batch_size)) {
+      }
+      ASSERT_TRUE(try_upload(2, 15)) << "batch_size=" << batch_size << " step=" << step;
+      run_clients(kStep);
+    }
+  }
+}
+
+TEST_F(KeyShareTest, LightKeyHasAReserveOfUnlinkedRowsAndLeavesThatOfRemovals) {
+  nodes_ = {{.role = "hot", .work_per_s = 0, .unlinked_row_count = 60'000}};
+  run_clients(kStep);
+  for (int index = 0; index < 100; ++index) ASSERT_FALSE(try_upload(1, 1000));
+  while (try_upload(2, 1000)) {
+  }
+  EXPECT_EQ(position_, 7000);
+  EXPECT_TRUE(pacer_.try_admit_write({1, Priority::kHigh}, now_));
+}
+
+TEST_F(KeyShareTest, HeavyKeyLeavesTheLastRowsOfTheHotTierWhileAnotherKeyUploads) {
+  uploaded_count_ = 985'000;
+  for (int index = 0; index < 5; ++index) EXPECT_TRUE(prioritize_upload(1, 1000));
+  EXPECT_TRUE(prioritize_upload(2, 1000));
+  EXPECT_FALSE(prioritize_upload(1, 1000));
+  EXPECT_TRUE(prioritize_upload(1, 100));
+  now_ += 11min;
+  EXPECT_TRUE(prioritize_upload(1, 1000));
+}
+
 TEST_F(WritePacerTest, OneSlowReplicaOrALoadingNodeDelaysNothing) {
   nodes_ = {
       {"hot", 1'000'000}, {"hot", 100}, {.role = "cold", .work_per_s = 0, .is_serving = false}};

@@ -271,7 +271,15 @@ void LeaderService::submit_write(pb::AppendRequest request,
   if (Clock::now() > deadline) {
     return refuse_write(request.identity(), make_expired_rejection(), respond);
   }
-  const WriteCost cost = estimate_write_cost(request.write());
+  WriteCost cost = estimate_write_cost(request.write());
+  const LogState state = state_machine_.get_summary().state;
+  if (!pacer_.prioritize_write(cost, request.identity().key_owner(), *state.manifest,
+                               state.uploaded_image_count, Clock::now())) {
+    const pb::AppendResponse rejection = make_rejection(
+        pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+        "the rest of the hot tier is reserved for other keys until a handoff completes");
+    return refuse_write(request.identity(), rejection, respond);
+  }
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
