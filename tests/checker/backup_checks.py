@@ -34,7 +34,7 @@ def select_restored_history(history: list[Exchange], backup: Exchange) -> list[E
         if exchange.idempotency_key:
             # A refusal has no effect, and the writes that explain it may follow the backup.
             selected += [exchange] * (exchange.status != 409)
-        elif (exchange.method, exchange.path) == (COMMAND, "import"):
+        elif exchange.method == COMMAND and exchange.path in ("import", "appending_import"):
             selected.append(exchange)
         elif exchange.path.startswith(KEYS_PATH) or exchange.method == "GET":
             selected += [exchange] * is_earlier

@@ -4,23 +4,13 @@ from collections.abc import Mapping
 from urllib.parse import parse_qs, urlsplit
 
 from tests.checker.attribute_model import Values
-from tests.checker.history import Exchange
+from tests.checker.history import Exchange, get_image_records
 from tests.checker.model import MerchantState, Rules, get_owner_id, parse_rules
 from tests.checker.report import Report, Violation
 from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
-from tests.harness.transport import Json
 
 # Image ID -> (log position, product ID, category ID, listed).
 Listing = Mapping[int, tuple[int, int, int, bool]]
-
-
-def get_image_records(exchange: Exchange) -> list[Json]:
-    """Return the images in the reply to a lookup or a list request."""
-    if exchange.method != "GET" or exchange.status != 200 or "/images" not in exchange.path:
-        return []
-    body = exchange.parse_response()
-    records: list[Json] = body.get("images", [body])
-    return records
 
 
 def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> None:

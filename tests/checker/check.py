@@ -28,7 +28,7 @@ class HistoryCheck:
         self.history = sorted(history, key=lambda exchange: exchange.sent_at)
         self.report = Report(started_at=self.history[0].sent_at)
         self.log = WriteLog(self.history, self.report, max_position)
-        self.upload_times = UploadTimes(self.history, self.log.bulk_import, self.report)
+        self.upload_times = UploadTimes(self.history, self.log, self.report)
         bulk_import = self.log.bulk_import
         self.import_check = None
         if bulk_import and bulk_import.commit_position <= max_position:

@@ -35,6 +35,15 @@ class Exchange:
         return response
 
 
+def get_image_records(exchange: Exchange) -> list[Json]:
+    """Return the images in the reply to a lookup or a list request."""
+    if exchange.method != "GET" or exchange.status != 200 or "/images" not in exchange.path:
+        return []
+    body = exchange.parse_response()
+    records: list[Json] = body.get("images", [body])
+    return records
+
+
 class Recorder:
     """Sends requests and appends each exchange to `history`. Thread-safe."""
 

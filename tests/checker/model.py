@@ -5,7 +5,7 @@ The workload never moves an image or product between merchants, so merchants are
 
 import bisect
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
@@ -253,6 +253,20 @@ class MerchantTimeline:
         """From `commit` on, the state is the same as if the import had preceded every write."""
         state = apply_writes(imported_state, self.writes)
         self._append_state(commit.last_position, state, commit.invoked_at)
+
+    def add_appended_images(
+        self, commit: Write, images: Mapping[int, Image], assign_position: Callable[[int], int]
+    ) -> int:
+        """Add those that are absent and that no write removes, and return their number."""
+        state = self.states[-1]
+        added_images = {
+            image_id: replace(image, position=assign_position(image_id))
+            for image_id, image in apply_writes(MerchantState(images), self.writes).images.items()
+            if image.position == 0 and image_id not in state.images
+        }
+        state = replace(state, images={**state.images, **added_images})
+        self._append_state(commit.last_position, state, commit.invoked_at)
+        return len(added_images)
 
     def is_late(self, deletion: Write) -> bool:
         """Whether a higher version has saved images before the versioned deletion ends."""

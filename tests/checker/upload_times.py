@@ -5,11 +5,10 @@ import math
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
 
-from tests.checker.bulk_import import BulkImport
-from tests.checker.catalog_checks import get_image_records
 from tests.checker.coverage import Coverage
-from tests.checker.history import Exchange
+from tests.checker.history import Exchange, get_image_records
 from tests.checker.report import Report, Violation
+from tests.checker.write_log import WriteLog
 from tests.harness.transport import Json
 
 
@@ -59,16 +58,20 @@ class TimeSequence:
 class UploadTimes:
     """Collects the times of import files and catalog reads, and reports any that changes."""
 
-    def __init__(
-        self, history: list[Exchange], bulk_import: BulkImport | None, report: Report
-    ) -> None:
+    def __init__(self, history: list[Exchange], log: WriteLog, report: Report) -> None:
         self._times: dict[int, str] = {}
-        self._import = bulk_import
-        bounds: list[tuple[int, float]] = [(0, math.inf)]
+        self._import = bulk_import = log.bulk_import
+        last_appended = max((each.positions[-1] for each in log.appended_imports), default=0)
+        bounds: list[tuple[int, float]] = [(last_appended + 1, math.inf)]
         if bulk_import:
             first, last = bulk_import.first_position, bulk_import.last_position
             self._times = dict(enumerate((row["uploaded_at"] for row in bulk_import.rows), first))
             bounds = [(first, last), (last + 1, math.inf)]
+        self._appended_sequences = []
+        for appended in log.appended_imports:
+            self._times |= appended.times
+            sequence = TimeSequence(appended.times, appended.positions[0], appended.positions[-1])
+            self._appended_sequences.append((appended.commit.last_position, sequence))
         for exchange in history:
             for record in get_image_records(exchange):
                 time = self._times.setdefault(int(record["log_position"]), record["uploaded_at"])
@@ -99,3 +102,6 @@ class UploadTimes:
             )
             for sequence in self._sequences if has_imported_rows else self._sequences[-1:]:
                 yield from sequence.find_false_times(entry, equal_entries)
+            for commit_position, sequence in self._appended_sequences:
+                if coverage.as_of_position >= commit_position:
+                    yield from sequence.find_false_times(entry, equal_entries)

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 
+from tests.checker.appended_import import find_appended_imports
 from tests.checker.attribute_model import ATTRIBUTE_PATHS
 from tests.checker.bulk_import import find_import
 from tests.checker.history import NO_RESPONSE, Exchange
@@ -121,6 +122,13 @@ class WriteLog:
         writes = collect_writes(history, report)
         self.bulk_import = find_import(history)
         commit = self.bulk_import.commit if self.bulk_import else None
+        self.appended_imports = [
+            appended
+            for appended in find_appended_imports(history)
+            if appended.commit.last_position <= max_position
+        ]
+        appends = {id(appended.commit): appended for appended in self.appended_imports}
+        writes += [appended.commit for appended in self.appended_imports]
         timelines: dict[int, MerchantTimeline] = defaultdict(MerchantTimeline)
         acknowledged = []
         for write in sorted(filter(None, [*writes, commit]), key=lambda each: each.last_position):
@@ -131,6 +139,14 @@ class WriteLog:
                     if is_committed:
                         timeline.append_import(write, state)
                 acknowledged += [write] * is_committed
+                continue
+            if appended := appends.get(id(write)):
+                for merchant_id, images in appended.images.items():
+                    timeline = timelines[merchant_id]
+                    count = timeline.add_appended_images(write, images, appended.assign_position)
+                    report.counts["appended_rows"] += count
+                    report.counts["skipped_appended_rows"] += len(images) - count
+                acknowledged.append(write)
                 continue
             timeline = timelines[write.merchant_id]
             if write.last_position > max_position:
@@ -150,7 +166,9 @@ class WriteLog:
                 timeline.add_late_deletion(deletion, first_position)
                 late_positions.add(deletion.last_position)
         report.counts["late_deletions"] = len(late_positions)
-        live_writes = [write for write in acknowledged if write is not commit]
+        live_writes = [
+            each for each in acknowledged if each is not commit and id(each) not in appends
+        ]
         # A late deletion or keep_unchanged waits for the search nodes, but the bound is the log's.
         report.write_latencies_s += [
             write.acknowledged_at - write.invoked_at

@@ -16,6 +16,7 @@ from tests.checker.history import save_history
 from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
 from tests.faults import membership_procedures as membership
+from tests.faults.append_procedures import append_files
 from tests.faults.backup_procedures import (
     back_up_during_faults,
     check_restored_backup,
@@ -81,6 +82,7 @@ def rotate_certificate(session: OperatorSession) -> None:
 
 PROCEDURES: dict[str, Callable[[OperatorSession], None]] = {
     "import": import_files,
+    "append": append_files,
     "backup": back_up_during_faults,
     "export": export_during_faults,
     "revoke_keys": revoke_keys,

@@ -29,3 +29,12 @@ def test_promises_hold_through_a_key_rotation(tmp_path):
     assert not any(report.violations for report in [history_report, *restore_reports])
     assert history_report.counts["key_rotations"] == 1
     assert history_report.counts["revoked_key_requests"] > 0
+
+
+def test_promises_hold_through_appending_imports(tmp_path):
+    history_report, *restore_reports = run_operations_campaign(
+        tmp_path, ["append"], seed=1, bounds=OUTAGE_BOUNDS
+    )
+    assert not any(report.violations for report in [history_report, *restore_reports])
+    assert history_report.counts["appended_rows"] > 0
+    assert history_report.counts["skipped_appended_rows"] > 0

@@ -125,22 +125,19 @@ def test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one(c
 
 
 @pytest.mark.parametrize("options", [(), ("--as-uploads",)])
-def test_only_a_deletion_of_imported_rows_conflicts_with_their_version(cluster, tmp_path, options):
+def test_deletion_removes_only_the_rows_of_no_higher_version(cluster, tmp_path, options):
     gateway = cluster.gateway
-    gateway.call_endpoint("POST", "/v1/images/delete", {"image_ids": [900], "versions": [2]})
-    gateway.call_endpoint("POST", "/v1/merchants/delete", {"merchant_ids": [900], "versions": [2]})
-
-    def import_row(row):
-        versions = [{"type": "images", "id": 1, "version": 5}]
-        arguments = write_options(tmp_path, jsonl=[row], versions=versions)
-        cluster.run_cli(*arguments, "--merchant-mode=public", *options)
-
-    row = make_image(1, product_id=1, merchant_id=1)
-    for name in ("image_id", "merchant_id"):
-        with pytest.raises(RuntimeError, match=f"deleted {name}=900 with version=2"):
-            import_row(row | {name: 900})
-    import_row(row)
-    assert_found(gateway, [row], wait_for_writes(gateway))
+    body = {"image_ids": [1, 2], "versions": [2, 5]}
+    gateway.call_endpoint("POST", "/v1/images/delete", body)
+    body = {"merchant_ids": [3, 4], "versions": [2, 5]}
+    gateway.call_endpoint("POST", "/v1/merchants/delete", body)
+    rows = [make_image(index, merchant_id=index) for index in range(1, 6)]
+    versions = [{"type": "images", "id": index, "version": 5} for index in range(1, 6)]
+    arguments = write_options(tmp_path, jsonl=rows, versions=versions)
+    cluster.run_cli(*arguments, "--merchant-mode=public", *options)
+    position = wait_for_writes(gateway)
+    assert_found(gateway, rows[::2], position)
+    assert_absent(gateway, rows[1::2], position)
 
 
 def test_later_import_spares_the_products_that_a_late_deletion_kept(cluster, tmp_path):
@@ -168,8 +165,6 @@ def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(clu
     cluster.run_cli(*arguments, "--shard=1/2")
     delete_items(gateway, "merchant", [1], version=12)
     delete_items(gateway, "image", [2, 3], version=12)
-    with pytest.raises(RuntimeError, match="the lower version would win"):
-        cluster.run_cli(*(argument for argument in arguments if argument != "--as-uploads"))
     cluster.run_cli(*arguments, "--shard=0/2")
     position = wait_for_writes(gateway)
     assert_found(gateway, rows[::2], position)

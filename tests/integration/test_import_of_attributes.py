@@ -53,7 +53,9 @@ def replace_product(gateway, version, price):
 
 
 @pytest.mark.parametrize("options", [[], ["--as-uploads"]])
-def test_import_waits_for_the_feed_after_an_older_change(start_cluster, tmp_path, options):
+def test_import_supersedes_a_product_change_and_waits_after_a_merchant_change(
+    start_cluster, tmp_path, options
+):
     source = start_cluster()
     declare_attributes(source.gateway)
     replace_product(source.gateway, version=12, price=200)
@@ -67,9 +69,6 @@ def test_import_waits_for_the_feed_after_an_older_change(start_cluster, tmp_path
     gateway.change_attributes("product", [1], set={"price": 100}, version=10)
     gateway.change_attributes("merchant", [1], set={"rating": 1}, version=11)
     arguments = ("import", "--export", tmp_path / "export", *options)
-    with pytest.raises(RuntimeError, match=r"product_id=1 with version=10, .* version=12"):
-        target.run_cli(*arguments)
-    replace_product(gateway, version=12, price=200)
     with pytest.raises(RuntimeError, match=r"merchant_id=1 with version=11, .* version=13"):
         target.run_cli(*arguments)
     gateway.change_attributes("merchant", [1], set={"rating": 2}, version=13)

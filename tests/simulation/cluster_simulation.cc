@@ -9,6 +9,7 @@
 #include "simulation/log_faults.h"
 #include "simulation/simulated_builder.h"
 #include "simulation/simulated_gateway.h"
+#include "simulation/simulated_importer.h"
 #include "simulation/site_checker.h"
 
 namespace kestrel::simulation {
@@ -69,6 +70,7 @@ class ClusterSimulation {
     is_handoff_continuous_ = settings.handoff_age_days < 1;
     has_versioned_writes_ = has_versioned_writes(seed);
     has_zones_ = seed % 5 == 4;
+    has_appends_ = cluster_.reserves_positions && seed % 7 == 3;
     add_nodes(settings);
   }
 
@@ -84,6 +86,8 @@ class ClusterSimulation {
     repeat_until_healed(3000, &ClusterSimulation::send_operator_request);
     repeat_until_healed(scheduler_.draw_option({400, 1500}), &ClusterSimulation::inject_node_fault);
     if (has_zones_) repeat_until_healed(4000, &ClusterSimulation::inject_zone_fault);
+    if (has_appends_)
+      scheduler_.repeat_task(300, [this] { advance_append(cluster_, !is_healed_); });
     scheduler_.repeat_task(1000, [this] { collect_garbage(); });
     scheduler_.run_for(site_checker_ ? kFaultDurationMs / 2 : kFaultDurationMs);
 
@@ -284,8 +288,8 @@ class ClusterSimulation {
             ? manifest.watermark_time_ms() >=
                   scheduler_.get_true_wall_time_ms() - scheduler_.get_time_ms() + kFaultDurationMs
             : manifest::count_pending_builds(manifest) == 0;
-    return are_builds_done && decided_keys_.size() == write_count_ &&
-           (!has_zones_ || are_zones_spanned()) &&
+    return are_builds_done && !manifest.has_import_preparation() &&
+           decided_keys_.size() == write_count_ && (!has_zones_ || are_zones_spanned()) &&
            std::ranges::all_of(gateways_, [this](const SimulatedGateway* gateway) {
              return gateway->get_last_full_read_time_ms() > scheduler_.get_time_ms() - 300;
            });
@@ -296,6 +300,10 @@ class ClusterSimulation {
     for (std::size_t count = 0; &history.get_state(count) != &history.get_latest_state(); ++count) {
       const pb::Manifest& before = *history.get_state(count).manifest;
       const pb::Manifest& after = *history.get_state(count + 1).manifest;
+      if (after.appended_imports_size() > before.appended_imports_size()) {
+        ++scheduler_.counters["appends"];
+        continue;
+      }
       scheduler_.counters["handoffs"] += after.watermark() > before.watermark();
       for (const Tier tier : kTiers) {
         const int split_count = manifest::get_layout(after, tier).routing().nodes_size() -
@@ -319,6 +327,7 @@ class ClusterSimulation {
   bool is_handoff_continuous_ = false;
   bool has_versioned_writes_ = false;
   bool has_zones_ = false;
+  bool has_appends_ = false;
   bool is_healed_ = false;
 };
 

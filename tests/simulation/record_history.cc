@@ -40,6 +40,29 @@ void RecordHistory::add_record(const pb::Record& record) {
   }
 }
 
+void RecordHistory::add_appended_row(LogPosition position, const Row& row) {
+  appended_rows_[position] = row;
+  mask_positions_[row.image_id];
+  product_mask_positions_[row.product_id];
+}
+
+const RecordHistory::Row& RecordHistory::get_row(LogPosition position) const {
+  const auto row = rows_.find(position);
+  return row != rows_.end() ? row->second : appended_rows_.at(position);
+}
+
+std::uint64_t RecordHistory::count_rows(LogPosition after_position, LogPosition through_position,
+                                        LogPosition read_position) const {
+  Rows rows = list_uploaded_rows(after_position, through_position);
+  const LogPosition unused_count = find_state(read_position).manifest->unused_position_count();
+  for (auto row = appended_rows_.upper_bound(std::max(after_position, unused_count));
+       row != appended_rows_.end() && row->first <= through_position; ++row) {
+    rows.push_back(row->first);
+  }
+  return std::ranges::count_if(rows,
+                               [&](LogPosition row) { return !is_masked(row, 0, read_position); });
+}
+
 void RecordHistory::add_acknowledgement(LogPosition position, TimeMs time_ms) {
   if (position > acknowledged_positions_.rbegin()->second)
     acknowledged_positions_[time_ms] = position;
@@ -108,8 +131,7 @@ void RecordHistory::check_read(const query::ReadResult& result, bool is_count,
     check_property(range.from_position == covered_position + 1, "coverage skips position={}",
                    covered_position + 1);
     const std::uint64_t expected_count =
-        std::ranges::count_if(list_uploaded_rows(covered_position, range.to_position),
-                              [&](LogPosition row) { return !is_masked(row, 0, read_position); });
+        count_rows(covered_position, range.to_position, read_position);
     const std::uint64_t actual_count =
         is_count ? result.image_counts[range.tier]
                  : std::ranges::count(result.images, range.tier, &query::Image::tier);

@@ -27,6 +27,8 @@ class RecordHistory {
   // Every replica reports every record. Throws Violation if they disagree, or if an unversioned
   // upload, which the workload tags with a unique product ID, is applied twice.
   void add_record(const pb::Record& record);
+  // Replaces the row of an aborted import. It exists from the record that commits its import.
+  void add_appended_row(LogPosition position, const Row& row);
   void add_acknowledgement(LogPosition position, TimeMs time_ms);
 
   // The state after the first `record_count` records.
@@ -41,7 +43,7 @@ class RecordHistory {
   // The highest position that was acknowledged before `time_ms`.
   LogPosition find_acknowledged_position(TimeMs time_ms) const;
   TimeMs get_time_ms(LogPosition position) const;
-  const Row& get_row(LogPosition position) const { return rows_.at(position); }
+  const Row& get_row(LogPosition position) const;
   Rows list_uploaded_rows(LogPosition after_position, LogPosition through_position) const;
   // Whether a delete or replacement in (after_position, through_position] masks `row`.
   bool is_masked(LogPosition row, LogPosition after_position, LogPosition through_position) const;
@@ -51,9 +53,14 @@ class RecordHistory {
   void check_read(const query::ReadResult& result, bool is_count, TimeMs request_time_ms) const;
 
  private:
+  // The rows in (after_position, through_position] that exist at `read_position`.
+  std::uint64_t count_rows(LogPosition after_position, LogPosition through_position,
+                           LogPosition read_position) const;
+
   std::deque<log_client::LogState> states_{1};
   std::map<LogPosition, pb::Record> records_;  // By last position.
   std::map<LogPosition, Row> rows_;
+  std::map<LogPosition, Row> appended_rows_;
   std::map<ImageId, std::set<LogPosition>> mask_positions_;
   std::map<ProductId, std::set<LogPosition>> product_mask_positions_;
   std::set<ProductId> upload_tags_;

@@ -1,5 +1,6 @@
 #include "simulation/simulated_builder.h"
 
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
@@ -84,6 +85,16 @@ Result<pb::TaskResult> SimulatedBuilder::run_task(const pb::Task& task,
     // The log holds the rows of every partition.
     const auto router =
         routing::Router::create(manifest::get_build_routing(*state.manifest, build)).value();
+    std::erase_if(rows, [&](LogPosition row) {
+      return router->assign_partition(cluster_.history.get_row(row).vector) != build.partition_id();
+    });
+  }
+  if (const pb::RoutingNode* split =
+          manifest::find_appended_split(*state.manifest, build.partition_id())) {
+    pb::RoutingTree subtree;
+    subtree.set_root_id(split->id());
+    *subtree.add_nodes() = *split;
+    const auto router = routing::Router::create(subtree).value();
     std::erase_if(rows, [&](LogPosition row) {
       return router->assign_partition(cluster_.history.get_row(row).vector) != build.partition_id();
     });

@@ -28,6 +28,7 @@ struct MethodRule {
 
 // The first match applies.
 constexpr MethodRule kMethodRules[] = {
+    {"search.Read", kGateway | kOperator, kSearchNodes},  // `kestrel import --append` lists IDs.
     {"search.", kGateway, kSearchNodes},
     {"replica.", kLog, kLog},
     {"log.Confirm", kNodes | kOperator, kLog},

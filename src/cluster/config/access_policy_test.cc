@@ -15,7 +15,8 @@ std::string list_roles(const rpc::AccessPolicy::Predicate& is_allowed, std::stri
 
 TEST(AccessPolicyTest, EachServiceHasItsOwnCallersAndServers) {
   const rpc::AccessPolicy policy = make_access_policy({});
-  EXPECT_EQ(list_roles(policy.may_call, "search.Read"), "gateway");
+  EXPECT_EQ(list_roles(policy.may_call, "search.Read"), "admin gateway");
+  EXPECT_EQ(list_roles(policy.may_call, "search.CancelRead"), "gateway");
   EXPECT_EQ(list_roles(policy.may_serve, "search.Read"), "hot cold");
   EXPECT_EQ(list_roles(policy.may_call, "replica.Deliver"), "log");
   EXPECT_EQ(list_roles(policy.may_serve, "replica.Deliver"), "log");

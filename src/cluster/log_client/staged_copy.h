@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "cluster/manifest/append.h"
 #include "cluster/proto/record.pb.h"
 
 namespace kestrel::log_client {
@@ -26,7 +27,7 @@ template <typename State>
 void finish_staging(std::uint64_t pending_import_id, const pb::Manifest& manifest, State& live,
                     std::optional<State>& staged) {
   if (!staged || manifest.pending_import().id() == pending_import_id) return;
-  if (manifest.import_id() == pending_import_id) live = std::move(*staged);
+  if (manifest::is_import_committed(manifest, pending_import_id)) live = std::move(*staged);
   staged.reset();
 }
 

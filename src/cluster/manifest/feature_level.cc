@@ -35,6 +35,8 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
            !write.versions().empty() && has_partial_change(write)},
           {"importing versions of this type", kRemovalVersionLevel,
            write.import_versions().kind() > pb::VERSION_KIND_RULES},
+          {"superseding a lower version", kRepeatedImportLevel,
+           write.import_versions().replaces_lower_versions()},
           {"a scan of a merchant", kMerchantScanLevel,
            write.has_scan_page() || write.has_finished_scan()},
           {"keep_unchanged", kAttributeLevel, write.upload_images().has_kept_images()},

@@ -46,6 +46,8 @@ inline constexpr std::uint32_t kAttributeLevel = 4;      // Attributes and their
 inline constexpr std::uint32_t kCellFormatLevel = 4;     // Index files store their cells.
 inline constexpr std::uint32_t kErasureLevel = 4;        // Erasures exist.
 inline constexpr std::uint32_t kProofLevel = 4;          // Search nodes know the exact goals.
+// An import may append, have a snapshot version, and replace lower versions.
+inline constexpr std::uint32_t kRepeatedImportLevel = 4;
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.

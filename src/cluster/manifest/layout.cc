@@ -1,5 +1,7 @@
 #include "cluster/manifest/layout.h"
 
+#include "cluster/manifest/append.h"
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
@@ -108,6 +110,7 @@ PartitionId get_source_partition_id(const pb::Job& job) {
 const pb::Job* find_superseding_job(const pb::Manifest& manifest, PartitionId partition_id) {
   const auto has_segments = [](const auto& partition) { return !partition.segments().empty(); };
   for (const pb::Job& job : manifest.jobs()) {
+    if (is_append(job)) continue;
     const bool is_source = job.kind() == pb::JOB_KIND_IMPORT
                                ? find_by_id(manifest.hot().partitions(), partition_id) != nullptr
                                : get_source_partition_id(job) == partition_id;
@@ -139,7 +142,7 @@ const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId part
 const pb::TierLayout* find_imported_layout(const pb::Manifest& manifest,
                                            const pb::BuildSpec& spec) {
   const pb::Job* job = find_job(manifest, pb::JOB_KIND_IMPORT);
-  if (job == nullptr) return nullptr;
+  if (job == nullptr || !stages_layouts(*job)) return nullptr;
   const pb::TierLayout& staged = get_staged_layout(*job, get_tier(spec));
   return find_by_id(staged.partitions(), spec.partition_id()) != nullptr ? &staged : nullptr;
 }

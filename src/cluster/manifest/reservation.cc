@@ -23,8 +23,10 @@ std::uint64_t count_used_positions(const pb::Manifest& manifest, LogPosition aft
 }
 
 std::uint64_t get_import_id(const pb::Manifest& manifest, const pb::Task& task) {
-  return find_imported_layout(manifest, task.build()) != nullptr ? manifest.pending_import().id()
-                                                                 : manifest.import_id();
+  // The files of an appending import mark their delisted rows themselves.
+  const bool is_imported = !manifest.pending_import().is_append() &&
+                           find_imported_layout(manifest, task.build()) != nullptr;
+  return is_imported ? manifest.pending_import().id() : manifest.import_id();
 }
 
 }  // namespace kestrel::manifest

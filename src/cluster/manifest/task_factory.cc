@@ -1,5 +1,6 @@
 #include "cluster/manifest/task_factory.h"
 
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/reservation.h"
 
 namespace kestrel::manifest {
@@ -92,10 +93,11 @@ std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task
 
 pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled) {
   int kept_count = partition.segments_size();
+  const int base_index = find_base_segment_index(partition);
   for (std::uint64_t row_count = shuffled.row_count(); kept_count > 0; --kept_count) {
     const std::uint64_t older_row_count = partition.segments(kept_count - 1).row_count();
     const std::uint64_t max_merged_count =
-        kept_count == 1 ? 0 : std::max(kMinKeptRowCount, row_count * kMaxMergeRatio);
+        kept_count == base_index + 1 ? 0 : std::max(kMinKeptRowCount, row_count * kMaxMergeRatio);
     if (older_row_count > max_merged_count) break;
     row_count += older_row_count;
   }
@@ -130,6 +132,40 @@ pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier
   task.mutable_build()->set_keeps_row_sets(tier == Tier::kCold);
   task.set_estimated_row_count(estimate_imported_partition_rows(job, tier));
   return task;
+}
+
+std::vector<pb::Task> make_append_tasks(const pb::Manifest& manifest, const pb::Job& job) {
+  const pb::PendingImport& pending = manifest.pending_import();
+  const bool merges_all = stages_layouts(job);
+  const auto& partitions = (merges_all ? job.staged_cold() : manifest.cold()).partitions();
+  std::vector<pb::Task> tasks;
+  for (const pb::Partition& partition : partitions) {
+    pb::Task input;
+    input.set_estimated_row_count(job.import_plan().row_count() / partitions.size());
+    pb::RowSet& row_set = *input.add_row_sets() = job.import_plan().cold_files();
+    row_set.set_section_id(partition.id());
+    row_set.set_through_position(pending.last_position());
+    row_set.set_reflected_position(pending.base_position());
+
+    const pb::RoutingNode* split = find_appended_split(manifest, partition.id());
+    const pb::Partition& source =
+        *find_by_id(manifest.cold().partitions(), split != nullptr ? split->id() : partition.id());
+    LogPosition through_position = pending.last_position();
+    for (const pb::Segment& segment : source.segments()) {
+      const bool is_small =
+          segment.is_prepended() &&
+          segment.row_count() <=
+              std::max(kMinKeptRowCount, input.estimated_row_count() * kMaxMergeRatio);
+      if (!merges_all && !is_small && segment.through_position() > pending.last_position()) break;
+      add_input_segment(segment, input);
+      through_position = std::max(through_position, segment.through_position());
+    }
+    if (split != nullptr)
+      input.set_estimated_row_count(estimate_imported_partition_rows(job, Tier::kCold));
+    tasks.push_back(make_build_task(Tier::kCold, partition.id(), 0, through_position));
+    tasks.back().MergeFrom(input);
+  }
+  return tasks;
 }
 
 LogPosition get_import_watermark(const pb::Manifest& manifest, const pb::Job& job) {

@@ -31,4 +31,9 @@ pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier
 // The watermark after an import job commits.
 LogPosition get_import_watermark(const pb::Manifest& manifest, const pb::Job& job);
 
+// One build for each cold partition of an appending import. A new segment absorbs the small ones of
+// earlier such imports, or all if the job stages a layout. It gets row files of its own, so that no
+// later build needs the import's files or the records that they lag by.
+std::vector<pb::Task> make_append_tasks(const pb::Manifest& manifest, const pb::Job& job);
+
 }  // namespace kestrel::manifest

@@ -14,7 +14,7 @@ TimeMs get_min_hot_time_ms(const pb::Manifest& manifest) {
 
 TimeMs get_max_cold_time_ms(const pb::Manifest& manifest) {
   return std::max({manifest.first_time_ms(), manifest.watermark_time_ms(),
-                   manifest.earlier_uploads().last_time_ms()});
+                   manifest.earlier_uploads().last_time_ms(), manifest.last_appended_time_ms()});
 }
 
 TimeMs get_handoff_time_ms(const pb::Manifest& manifest, LogPosition position, TimeMs time_ms) {

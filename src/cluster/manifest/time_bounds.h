@@ -1,7 +1,8 @@
 // Bounds of the upload times in a manifest's position ranges.
 //
 // Time never decreases with position, except at one end of a bulk import (pb::ImportOverlap, or
-// pb::EarlierUploads). The tiers' time ranges can then overlap.
+// pb::EarlierUploads), and among the cold rows of appending imports. The tiers' time ranges can
+// then overlap.
 #pragma once
 
 #include "base/types.h"

@@ -43,10 +43,12 @@ Status check_pending_import(const pb::Manifest& current, const pb::Manifest& nex
     return {};
   }
   const pb::PendingImport& pending = next.pending_import();
-  if (pending.id() != 0 && !current.has_pending_import() &&
-      current.imported_through_position() == 0 && pending.first_position() > 0 &&
-      pending.first_position() <= pending.last_position() &&
-      pending.last_position() == current.reserved_position_count()) {
+  const bool has_next_positions =
+      pending.is_append() ? pending.last_position() == current.unused_position_count()
+                          : pending.last_position() == current.reserved_position_count() &&
+                                current.imported_through_position() == 0;
+  if (pending.id() != 0 && !current.has_pending_import() && has_next_positions &&
+      pending.first_position() > 0 && pending.first_position() <= pending.last_position()) {
     return {};
   }
   return absl::FailedPreconditionError("pending_import changed without a reservation");
@@ -70,7 +72,11 @@ Result<SharedManifest> expand_delta(const SharedManifest& current,
 
 SharedManifest record_import_commit(const pb::Manifest& current, SharedManifest next,
                                     LogPosition position) {
-  if (next->import_id() == current.import_id()) return next;
+  if (next->import_id() == current.import_id() &&
+      (!current.pending_import().is_append() ||
+       next->unused_position_count() == current.unused_position_count())) {
+    return next;
+  }
   auto committed = std::make_shared<pb::Manifest>(*next);
   committed->set_import_commit_position(position);
   return committed;

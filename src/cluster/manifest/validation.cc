@@ -92,8 +92,13 @@ Status validate_hot_partition(const pb::Partition& partition, const pb::Manifest
 // Nodes cache segments by ID, so an ID must keep its partition, range and contents.
 Status validate_segment_ids(const pb::Manifest& current, const pb::Manifest& next) {
   using Identity = std::array<std::uint64_t, 5>;
-  const auto get_identity = [](const pb::Partition& partition, const pb::Segment& segment) {
-    return Identity{partition.id(), segment.after_position(), segment.through_position(),
+  const auto get_identity = [&](const pb::Partition& partition, const pb::Segment& segment) {
+    // An appending import takes the unused positions from the start of a range.
+    const LogPosition after_position =
+        current.pending_import().is_append()
+            ? std::max(segment.after_position(), current.unused_position_count())
+            : segment.after_position();
+    return Identity{partition.id(), after_position, segment.through_position(),
                     segment.reflected_position(), segment.index_file().checksum()};
   };
   absl::flat_hash_map<SegmentId, Identity> identities;

@@ -51,7 +51,7 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
 }
 
 std::span<const MerchantId> list_import_masks(const pb::Write& write) {
-  if (!write.finished_scan().precedes_import()) return {};
+  if (!write.has_finished_scan()) return {};
   const auto& ids = write.delete_merchants().ids();
   return {ids.data(), static_cast<std::size_t>(ids.size())};
 }

@@ -28,7 +28,8 @@ using RowChangeList = absl::InlinedVector<RowChanges, 2>;
 RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id = 0);
 
 // Returns the merchants whose rows `write` removes from a bulk import that starts after it, beyond
-// those of list_row_changes. Only builders read such rows before the import commits.
+// those of list_row_changes. Only builders read such rows before the import commits. The first
+// import is such a one only with FinishedScan.precedes_import.
 std::span<const MerchantId> list_import_masks(const pb::Write& write);
 
 // Returns one change for each product that `record` changes, by ascending position. Reads and

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
@@ -57,6 +58,14 @@ Status add_segment(const TaskContext& context, LoadedRows loaded, const simd::Sc
   // A handoff then finds the oldest rows in the first row files.
   if (spec.is_hot())
     sort_in_parallel(context.thread_count, std::span(loaded.rows), &ImageRow::position);
+  if (const pb::PendingImport& pending = context.state.manifest->pending_import();
+      pending.is_append()) {
+    const auto is_appended = [&](const ImageRow& row) {
+      return row.position <= pending.last_position();
+    };
+    result.set_appended_row_count(result.appended_row_count() +
+                                  std::ranges::count_if(loaded.rows, is_appended));
+  }
   std::uint64_t segment_count = 0;
   for (const pb::Partition& output : result.partitions()) segment_count += output.segments_size();
   if (segment_count == manifest::get_max_segment_count(spec)) {
@@ -126,6 +135,21 @@ Status add_output(const TaskContext& context, PartitionId partition_id, const Ro
 
 bool accept_row(const ImageRow&) { return true; }
 
+// The input of a child that an appending import creates has all stored rows of its parent.
+Result<RowFilter> make_partition_filter(const TaskContext& context) {
+  const PartitionId partition_id = context.task.build().partition_id();
+  const pb::RoutingNode* split =
+      manifest::find_appended_split(*context.state.manifest, partition_id);
+  if (split == nullptr) return RowFilter(accept_row);
+  pb::RoutingTree subtree;
+  subtree.set_root_id(split->id());
+  *subtree.add_nodes() = *split;
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(subtree));
+  return RowFilter([router, partition_id](const ImageRow& row) {
+    return router->assign_partition(row.vector) == partition_id;
+  });
+}
+
 std::uint64_t get_partition_max_rows(const TaskContext& context) {
   return manifest::get_partition_max_rows(*context.state.manifest,
                                           manifest::get_tier(context.task.build()));
@@ -187,7 +211,8 @@ Result<pb::TaskResult> run_build_task(const TaskContext& context) {
   ASSIGN_OR_RETURN(const SplitPlan plan, plan_split(context));
   pb::TaskResult result;
   if (plan.router == nullptr) {
-    RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), accept_row, result));
+    ASSIGN_OR_RETURN(const RowFilter filter, make_partition_filter(context));
+    RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), filter, result));
     if (plan.is_unsplittable) {
       pb::Partition& partition = *result.mutable_partitions(0);
       partition.set_unsplittable_row_count(manifest::count_built_rows(partition));

@@ -46,7 +46,8 @@ void ChangeBlock::add_record(const pb::Record& record) {
     const bool is_upload = record.write().has_upload_images();
     runs_.push_back({record.first_position(), static_cast<std::uint32_t>(ids.size()),
                      static_cast<std::uint32_t>(kept_ids.size()), static_cast<std::uint8_t>(change),
-                     is_upload, !kept_products.empty(), import_id != 0, !import_masks.empty()});
+                     is_upload, !kept_products.empty(), import_id != 0,
+                     static_cast<std::uint8_t>(get_import_mask(record.write()))});
     ids_.insert(ids_.end(), ids.begin(), ids.end());
     ids_.insert(ids_.end(), kept_ids.begin(), kept_ids.end());
   }

@@ -34,7 +34,7 @@ class ChangeBlock {
                         run.first_position,
                         run.is_upload,
                         run.keeps_products ? &kept_products_.at(run.first_position) : nullptr,
-                        run.is_import_mask,
+                        static_cast<ImportMask>(run.import_mask),
                         {ids + run.id_count, run.kept_image_count}});
       }
       ids += run.id_count + run.kept_image_count;
@@ -64,7 +64,7 @@ class ChangeBlock {
     bool is_upload : 1;
     bool keeps_products : 1;
     bool is_staged : 1;
-    bool is_import_mask : 1;
+    std::uint8_t import_mask : 2;
   };
 
   struct StoredChange {

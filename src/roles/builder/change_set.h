@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <vector>
@@ -13,6 +14,11 @@
 
 namespace kestrel::builder {
 
+// The imports whose rows record::list_import_masks applies to.
+enum class ImportMask : std::uint8_t { kNone, kPendingAppend, kAll };
+
+ImportMask get_import_mask(const pb::Write& write);
+
 // `change` applies to ids[i] at position first_position + i.
 struct ChangeRun {
   RowChange change;
@@ -20,7 +26,7 @@ struct ChangeRun {
   LogPosition first_position;  // Of the record.
   bool is_upload;
   const record::KeptProductLists* kept_products = nullptr;  // Of the record. May be null.
-  bool is_import_mask = false;                              // See record::list_import_masks.
+  ImportMask import_mask = ImportMask::kNone;    // Any other replaces the meaning of `change`.
   std::span<const ImageId> kept_image_ids = {};  // Of the record. kMaskProduct spares them.
 };
 
@@ -28,7 +34,8 @@ class ChangeSet {
  public:
   using IdFilter = std::function<bool(std::uint64_t)>;
 
-  // `manifest` describes an import of an earlier release, whose rows follow writes that mask them.
+  // `manifest` describes an import of an earlier release, whose rows follow writes that mask them,
+  // and the appended rows that records up to their base position do not apply to.
   // With either filter, the set is smaller, and valid only for the rows with the selected IDs.
   explicit ChangeSet(const pb::Manifest& manifest, IdFilter selects_image = nullptr,
                      IdFilter selects_product = nullptr);
@@ -52,11 +59,13 @@ class ChangeSet {
   template <typename Allocator>
   void apply_to_rows(std::vector<ImageRow, Allocator>& rows, AttributeTable& attributes) const {
     rows.resize(compact_rows(rows));
-    attribute_changes_.apply_to_rows(rows, attributes);
+    change_attributes(rows, attributes);
   }
 
  private:
-  void add_import_mask(MerchantId merchant_id);
+  // Returns 0 unless an import has appended the row with a base position.
+  LogPosition find_base_position(LogPosition row_position) const;
+  void change_attributes(std::span<ImageRow> rows, AttributeTable& attributes) const;
   // Moves the remaining rows to the front, and returns their number.
   std::size_t compact_rows(std::span<ImageRow> rows) const;
 
@@ -72,7 +81,14 @@ class ChangeSet {
         kept_ids;  // Ascending: products of a merchant, or images of a product.
   };
 
+  struct AppendedRange {
+    LogPosition first_position;
+    LogPosition last_position;
+    LogPosition base_position;
+  };
+
   struct ListingState {
+    LogPosition position;
     LogPosition end_position : 63;  // It applies to the rows before this.
     bool is_delisted : 1;
   };
@@ -81,6 +97,9 @@ class ChangeSet {
   LogPosition import_after_position_;
   LogPosition import_through_position_;
   LogPosition import_start_position_;
+  std::vector<AppendedRange> based_ranges_;  // With a base position, by descending position.
+  AppendedRange pending_append_ = {};
+  absl::flat_hash_set<MerchantId> append_masks_;  // For the rows of pending_append_.
   IdFilter selects_image_;
   IdFilter selects_product_;
   Masks image_masks_;

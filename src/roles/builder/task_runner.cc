@@ -45,8 +45,10 @@ Result<TaskContext> make_fallback(TaskContext context, RowSets& uncommitted) {
   const pb::Manifest& manifest = *context.state.manifest;
   context.is_repair = true;
   pb::Task& task = context.task;
-  task.set_log_after_position(std::clamp(manifest.imported_through_position(),
-                                         task.after_position(), task.log_after_position()));
+  const LogPosition imported_position =
+      std::max(manifest.imported_through_position(), manifest.pending_import().last_position());
+  task.set_log_after_position(
+      std::clamp(imported_position, task.after_position(), task.log_after_position()));
   remove_logged_row_sets(task, *task.mutable_row_sets());
   uncommitted.Swap(task.mutable_row_sets());
   for (const Tier tier : kTiers) {
@@ -91,9 +93,10 @@ Result<pb::TaskResult> run_build_with_repair(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
   const pb::BuildSpec& spec = context.task.build();
   Result<pb::TaskResult> result = run_build_task(context);
-  // The rows of an uncommitted import have no other copy.
+  // The rows of an uncommitted import have no other copy, but one that appends reads segments too.
   if (!has_damaged_row_files(context, result.status()) ||
-      manifest::find_imported_layout(manifest, spec) != nullptr) {
+      (manifest::find_imported_layout(manifest, spec) != nullptr &&
+       !manifest.pending_import().is_append())) {
     return result;
   }
   RowSets uncommitted;

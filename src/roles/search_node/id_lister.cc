@@ -28,7 +28,9 @@ class DeltaWriter {
 }  // namespace
 
 Result<pb::IdPage> list_hot_ids(const index::SegmentIndex& index, index::ReadView view,
-                                const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
+                                const pb::ListIdsOperation& operation,
+                                std::uint32_t rows_per_page) {
+  const pb::IdCursor& cursor = operation.cursor();
   const hot::IndexData& data = dynamic_cast<const hot::HotIndex&>(index).get_data();
   pb::IdPage page;
   view.after_position = std::max(view.after_position, cursor.after_position());
@@ -39,7 +41,10 @@ Result<pb::IdPage> list_hot_ids(const index::SegmentIndex& index, index::ReadVie
   DeltaWriter image_ids(*page.mutable_image_id_deltas());
   DeltaWriter product_ids(*page.mutable_product_id_deltas());
   for (std::uint32_t row_index = range.begin; row_index < end; ++row_index) {
+    if (operation.lists_undeleted_images() && data.states.is_masked(row_index, view.read_position))
+      continue;
     image_ids.add_id(data.rows.read_field(row_index, hot::kImageId));
+    if (operation.lists_undeleted_images()) continue;
     product_ids.add_id(data.rows.read_field(row_index, hot::kProductId));
   }
   page.set_row_count(range.size());
@@ -49,9 +54,12 @@ Result<pb::IdPage> list_hot_ids(const index::SegmentIndex& index, index::ReadVie
 }
 
 // Lists the table of images, and then that of products.
-Result<pb::IdPage> list_cold_ids(const index::SegmentIndex& index, index::ReadView /*view*/,
-                                 const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
-  const cold::SegmentFile& file = dynamic_cast<const cold::ColdSegment&>(index).get_file();
+Result<pb::IdPage> list_cold_ids(const index::SegmentIndex& index, index::ReadView view,
+                                 const pb::ListIdsOperation& operation,
+                                 std::uint32_t rows_per_page) {
+  const pb::IdCursor& cursor = operation.cursor();
+  const auto& segment = dynamic_cast<const cold::ColdSegment&>(index);
+  const cold::SegmentFile& file = segment.get_file();
   const cold::LookupKind kind = cursor.has_listed_images() ? cold::kByProduct : cold::kByImage;
   const auto& first_keys = file.resident.lookups[kind].first_keys;
   const std::size_t end_page = std::ranges::upper_bound(first_keys, cursor.min_id()) -
@@ -62,12 +70,17 @@ Result<pb::IdPage> list_cold_ids(const index::SegmentIndex& index, index::ReadVi
   pb::IdPage page;
   DeltaWriter ids(kind == cold::kByImage ? *page.mutable_image_id_deltas()
                                          : *page.mutable_product_id_deltas());
-  for (const cold::LookupEntry& entry : entries) ids.add_id(entry.key);
+  for (const cold::LookupEntry& entry : entries) {
+    if (!operation.lists_undeleted_images() ||
+        !segment.get_masks().get_state(entry.row_index, view.read_position).is_masked) {
+      ids.add_id(entry.key);
+    }
+  }
   page.set_row_count(file.header.image_count);
   if (range.max_key < UINT64_MAX) {
     *page.mutable_next_cursor() = cursor;
     page.mutable_next_cursor()->set_min_id(range.max_key + 1);
-  } else if (kind == cold::kByImage) {
+  } else if (kind == cold::kByImage && !operation.lists_undeleted_images()) {
     page.mutable_next_cursor()->set_has_listed_images(true);
   }
   return page;

@@ -49,9 +49,10 @@ TEST(IdListerTest, PagesHoldEveryImageAndProductId) {
     int page_count = 0;
     pb::IdPage page;
     do {
+      pb::ListIdsOperation operation;
+      *operation.mutable_cursor() = page.next_cursor();
       page =
-          std::array{list_hot_ids, list_cold_ids}[tier](*indexes[tier], {}, page.next_cursor(), 700)
-              .value();
+          std::array{list_hot_ids, list_cold_ids}[tier](*indexes[tier], {}, operation, 700).value();
       if (page_count++ == 0) {
         EXPECT_EQ(page.row_count(), rows.size());
       }

@@ -187,7 +187,7 @@ class ReadExecution {
   void list_target_ids(const pb::ListIdsOperation& operation) {
     for (const ReadableTarget& target : targets_) {
       Result<pb::IdPage> page =
-          traits_.list_ids(*target.segment->get_index(), view_, operation.cursor(), kIdRowsPerPage);
+          traits_.list_ids(*target.segment->get_index(), view_, operation, kIdRowsPerPage);
       record_status(target, page.status());
       if (page.ok()) *response_.mutable_id_page() = *std::move(page);
     }

@@ -19,6 +19,7 @@ pb::Manifest copy_changes_without_builds(const pb::Manifest& original, pb::Manif
   *restored.mutable_api_keys() = original.api_keys();
   restored.set_feature_level(original.feature_level());
   restored.set_last_id(original.last_id());
+  if (original.has_snapshot_version()) restored.set_snapshot_version(original.snapshot_version());
   restored.clear_pending_import();
   if (original.has_pending_import()) *restored.mutable_pending_import() = original.pending_import();
   return restored;
@@ -94,6 +95,7 @@ Status BackupContinuation::visit_records(TimeMs max_time_ms,
     if (!record.write().has_update_manifest()) return visit_record(std::move(record));
     RETURN_IF_ERROR(apply_manifest_record(record, original));
     if (original->imported_through_position() != restored->imported_through_position() ||
+        original->unused_position_count() != restored->unused_position_count() ||
         record.last_position() > record.first_position()) {
       return make_error(StatusCode::kFailedPrecondition,
                         "the backup lacks the rows of the bulk import at position={}; use a later "

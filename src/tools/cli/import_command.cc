@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "tools/cli/command.h"
 #include "tools/cli/corpus_option.h"
 #include "tools/cli/import_file_options.h"
@@ -58,6 +60,11 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(
     RETURN_IF_ERROR(import_file::add_export_files(
         arguments.export_directories, files,
         checks_model ? cluster->cluster.settings.embedding_model : ""));
+    // They would make the events stale that change the images which the import skips.
+    if (arguments.options.appends && !std::exchange(files.version_paths, {}).empty())
+      fmt::print("The export's versions are not imported with --append.\n");
+    // An export has no more than a log could store.
+    if (arguments.files.version_paths.empty()) files.max_version_count = SIZE_MAX;
   } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
     return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days,
                                               arguments.corpus, arguments.has_synthetic_attributes);
@@ -65,9 +72,22 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(
   return import_file::open_file_source(std::move(files));
 }
 
+// CLI11 would read a negative, octal or hexadecimal number as another one.
+CLI::Option* add_uint64_option(CLI::App& command, const std::string& name,
+                               std::optional<std::uint64_t>& value,
+                               const std::string& description) {
+  const auto set_value = [name, &value](const std::string& text) {
+    if (!absl::SimpleAtoi(text, &value.emplace()))
+      throw CLI::ValidationError(name, text + " is not an unsigned 64-bit decimal integer");
+  };
+  return command.add_option_function<std::string>(name, set_value, description)->type_name("UINT");
+}
+
 Status run_import(const ImportArguments& arguments) {
   bulk_import::ImportOptions options = arguments.options;
   RETURN_IF_ERROR(parse_shard(arguments.shard, options.shard_index, options.shard_count));
+  if (options.base_position && !options.appends && !arguments.sends_uploads)
+    return absl::InvalidArgumentError("--base-position needs --append or --as-uploads");
   if (arguments.is_dry_run) {
     ASSIGN_OR_RETURN(const auto source, open_source(arguments));
     if (source->get_fingerprint() || source->get_file_sizes().empty()) return {};
@@ -77,7 +97,10 @@ Status run_import(const ImportArguments& arguments) {
   ASSIGN_OR_RETURN(const auto context, config::open_context_with_store(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
   ASSIGN_OR_RETURN(const auto source, open_source(arguments, &context));
-  if (source->get_file_sizes().empty()) return bulk_import::import_catalog_state(context, *source);
+  options.snapshot_version =
+      std::max(options.snapshot_version, source->get_catalog_state().snapshot_version);
+  if (source->get_file_sizes().empty())
+    return bulk_import::import_catalog_state(context, *source, options);
   return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)
                                  : bulk_import::import_rows(context, *source, options);
 }
@@ -111,6 +134,15 @@ void add_import_command(CLI::App& app) {
                  "Also replace or restore the images that clients wrote before this command")
       ->needs("--as-uploads");
   command
+      ->add_flag("--append", arguments->options.appends,
+                 "Add the rows to the cold tier of any cluster, except existing and deleted ones")
+      ->excludes(source->get_option("--abort"), "--as-uploads", "--versions");
+  add_uint64_option(*command, "--base-position", arguments->options.base_position,
+                    "The files reflect the log through this position; needed once it has expired");
+  add_uint64_option(*command, "--snapshot-version", arguments->options.snapshot_version,
+                    "Make every versioned write at or below this version stale, for good")
+      ->excludes(source->get_option("--abort"), "--as-uploads", "--versions");
+  command
       ->add_flag("--allow-other-model", arguments->allows_other_model,
                  "Accept an export of a cluster with another embedding.model")
       ->needs(source->get_option("--export"));
@@ -125,8 +157,10 @@ void add_import_command(CLI::App& app) {
   command->add_option("--threads", arguments->options.thread_count, "Threads that prepare rows")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
-  command->add_option("--hot-partitions", arguments->options.hot_partition_count,
-                      "Default: derived from partition.max_rows");
+  command
+      ->add_option("--hot-partitions", arguments->options.hot_partition_count,
+                   "Default: derived from partition.max_rows")
+      ->excludes("--append");
   command->add_option("--cold-partitions", arguments->options.cold_partition_count,
                       "Default: derived from partition.max_rows");
   set_action(*command, [arguments] { return run_import(*arguments); });

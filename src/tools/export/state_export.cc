@@ -144,10 +144,10 @@ Status write_merchant_attributes(const log_client::LogState& state, const Path& 
   return writer.finish_file();
 }
 
-Status write_version(pb::VersionKind kind, std::uint64_t id, std::uint64_t version,
+Status write_version(std::string_view type, std::uint64_t id, std::uint64_t version,
                      std::uint64_t age_hours, LineWriter& writer) {
   http::JsonWriter line;
-  line.begin_object().add_key("type").add_string(import_file::kVersionKindNames[kind]);
+  line.begin_object().add_key("type").add_string(type);
   line.add_key("id").add_id(id).add_key("version").add_id(version);
   return writer.add_line(line.add_key("age_hours").add_number(age_hours).end_object());
 }
@@ -166,8 +166,8 @@ Status write_stored_versions(log_client::LogClient& client, const log_client::Lo
           client.list_versions(kind, min_id, state.position, make_deadline(kStateReadTimeout)));
       if (page.ids().empty()) break;
       for (int index = 0; index < page.ids_size(); ++index) {
-        RETURN_IF_ERROR(write_version(kind, page.ids(index), page.versions(index),
-                                      page.ages_hours(index), writer));
+        RETURN_IF_ERROR(write_version(import_file::kVersionKindNames[kind], page.ids(index),
+                                      page.versions(index), page.ages_hours(index), writer));
       }
       min_id = *page.ids().rbegin() + 1;
     } while (min_id != 0);
@@ -178,7 +178,8 @@ Status write_stored_versions(log_client::LogClient& client, const log_client::Lo
 // An import keeps the highest version of an item, so these supersede the stored ones.
 Status write_record_versions(const pb::Write& write, LineWriter& writer) {
   for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write)) {
-    RETURN_IF_ERROR(write_version(record::get_version_kind(write), id, write.versions(index++),
+    RETURN_IF_ERROR(write_version(import_file::kVersionKindNames[record::get_version_kind(write)],
+                                  id, write.versions(index++),
                                   /*age_hours=*/0, writer));
   }
   return {};
@@ -198,7 +199,8 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
   RETURN_IF_ERROR(write_stored_versions(client, state, versions));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import() ||
-      pinned.manifest().import_id() != state.manifest->import_id()) {
+      pinned.manifest().import_id() != state.manifest->import_id() ||
+      pinned.manifest().unused_position_count() != state.manifest->unused_position_count()) {
     return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
   }
   ListingChanges changes;
@@ -214,6 +216,10 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
                                        .with_vectors = false},
                                       apply_record));
   if (has_imported_versions) return std::nullopt;
+  if (pinned.manifest().has_snapshot_version()) {
+    RETURN_IF_ERROR(write_version(import_file::kSnapshotVersionName, /*id=*/0,
+                                  pinned.manifest().snapshot_version(), /*age_hours=*/0, versions));
+  }
   RETURN_IF_ERROR(versions.finish_file());
   RETURN_IF_ERROR(write_rules(*state.rules, paths.rules));
   RETURN_IF_ERROR(write_delisted_products(scan, changes, paths.delistings));

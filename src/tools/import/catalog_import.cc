@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "cluster/attributes/values.h"
+#include "cluster/manifest/append.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/record/import_overrides.h"
 #include "cluster/record/versions.h"
@@ -85,7 +87,7 @@ bool stores_versions(const pb::Write& write) {
 
 bool is_applied(const pb::Write& write, const log_client::LogState& log) {
   const std::uint64_t import_id = write.import_origin().import_id();
-  return import_id == 0 || import_id == log.manifest->import_id();
+  return import_id == 0 || manifest::is_import_committed(*log.manifest, import_id);
 }
 
 Status make_version_error(std::string_view action) {
@@ -100,6 +102,12 @@ Result<absl::flat_hash_set<MerchantId>> find_merchants_with_mode(log_client::Log
                                                                  const log_client::LogState& log,
                                                                  const ImportRun& run) {
   absl::flat_hash_set<MerchantId> ids;
+  if (run.base_position > 0) {
+    for (const auto& entry : log.rules->get_entries().list_items()) {
+      if (log.rules->has_mode(entry.merchant_id)) ids.insert(entry.merchant_id);
+    }
+    return ids;
+  }
   log_client::LogState replayed;
   replayed.rules = nullptr;
   const auto add_record = [&](const pb::Record& record) {
@@ -125,16 +133,18 @@ class CatalogImport {
  public:
   CatalogImport(log_client::LogClient& client, const CatalogState& state,
                 log_client::LogState initial, const ImportRun& run,
-                absl::flat_hash_set<MerchantId> kept_merchant_ids)
+                absl::flat_hash_set<MerchantId> kept_merchant_ids, ImportStep step)
       : client_(client),
         state_(state),
         initial_(std::move(initial)),
         run_(run),
+        step_(step),
         kept_merchant_ids_(std::move(kept_merchant_ids)),
         differing_merchant_ids_(
             find_differing_merchants(*initial_.rules, state, kept_merchant_ids_)),
-        version_conflicts_(state, kept_merchant_ids_, run.import_id != 0) {
+        version_conflicts_(state, kept_merchant_ids_, step) {
     origin_.set_import_id(run.import_id);
+    origin_.set_checked_position(run.base_position);
     for (const pb::Write& write : state.writes) {
       const auto& ids = write.delist_products().ids();
       product_ids_.insert(product_ids_.end(), ids.begin(), ids.end());
@@ -151,6 +161,12 @@ class CatalogImport {
     RETURN_IF_ERROR(check_bulk_import());
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
     RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
+    if (!version_conflicts_.get_superseded_products().empty()) {
+      const Status status =
+          manifest::check_feature("superseding a lower version", manifest::kRepeatedImportLevel,
+                                  initial_.manifest->feature_level());
+      if (!status.ok()) return absl::InvalidArgumentError(status.message());
+    }
     RETURN_IF_ERROR(store_schema(client_, *state_.schema));
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     bool has_checked_moves = false;
@@ -169,6 +185,7 @@ class CatalogImport {
     if (std::ranges::any_of(state_.writes, stores_versions)) {
       RETURN_IF_ERROR(read_overrides());
       RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
+      if (step_ == ImportStep::kUploads) RETURN_IF_ERROR(supersede_writes().status());
     }
     // No record overrides a mode, so these need no check.
     origin_.set_checked_position(std::max(origin_.checked_position(), initial_.position));
@@ -186,7 +203,66 @@ class CatalogImport {
     return {};
   }
 
+  Result<absl::flat_hash_set<ProductId>> supersede_writes() {
+    RETURN_IF_ERROR(find_superseded_writes());
+    for (const pb::Write& write : state_.writes) {
+      if (write.import_versions().kind() != pb::VERSION_KIND_IMAGES) continue;
+      pb::Write raise;
+      *raise.mutable_import_versions() = select_versions(write, /*are_superseded=*/true);
+      raise.mutable_import_versions()->set_replaces_lower_versions(true);
+      if (raise.import_versions().ids().empty()) continue;
+      RETURN_IF_ERROR(append_checked_write(raise));
+    }
+    // The log accepts no lower version of these products from here on.
+    RETURN_IF_ERROR(delete_obsolete_images());
+    return version_conflicts_.get_superseded_products();
+  }
+
  private:
+  Status find_superseded_writes() {
+    RETURN_IF_ERROR(read_overrides());
+    return version_conflicts_.find_superseded_writes(run_.read_input);
+  }
+
+  // For a write that no later record can make wrong.
+  Status append_checked_write(pb::Write write) {
+    while (true) {
+      *write.mutable_import_origin() = origin_;
+      Status status = append_write(client_, write);
+      if (!absl::IsOutOfRange(status)) return status;
+      RETURN_IF_ERROR(read_overrides());
+    }
+  }
+
+  // The log rejects a deletion if a client has written one of its images since the last check.
+  Status delete_obsolete_images() {
+    constexpr std::size_t kImagesPerWrite = 1000;
+    RETURN_IF_ERROR(find_superseded_writes());
+    const absl::flat_hash_set<ImageId>& obsolete_ids = version_conflicts_.get_obsolete_images();
+    const std::vector<ImageId> ids(obsolete_ids.begin(), obsolete_ids.end());
+    std::size_t deleted_count = 0;
+    for (std::span remaining(ids); !remaining.empty();) {
+      const auto batch = remaining.first(std::min(kImagesPerWrite, remaining.size()));
+      pb::Write write;
+      for (const ImageId id : batch) {
+        if (obsolete_ids.contains(id)) write.mutable_delete_images()->add_ids(id);
+      }
+      *write.mutable_import_origin() = origin_;
+      const Status status = write.has_delete_images() ? append_write(client_, write) : Status();
+      if (absl::IsOutOfRange(status)) {
+        RETURN_IF_ERROR(read_overrides());
+        continue;
+      }
+      RETURN_IF_ERROR(status);
+      deleted_count += write.delete_images().ids_size();
+      remaining = remaining.subspan(batch.size());
+    }
+    if (deleted_count > 0) {
+      fmt::print("Deleted {} images of lower versions that the files lack.\n", deleted_count);
+    }
+    return {};
+  }
+
   pb::VisibilityChanges select_rules(const pb::Write& write) const {
     pb::VisibilityChanges rules = write.change_visibility();
     manifest::erase_matching(*rules.mutable_changes(), [&](const pb::VisibilityChange& change) {
@@ -234,14 +310,19 @@ class CatalogImport {
     return make_version_error("delete the images");
   }
 
-  // The version of omitted rules would make the event that holds them stale.
-  pb::VersionList select_versions(const pb::Write& write) const {
+  // The version of omitted rules would make the event that holds them stale. So would that of a
+  // superseded product, if the command ended at the commit.
+  pb::VersionList select_versions(const pb::Write& write, bool are_superseded = false) const {
     const pb::VersionList& list = write.import_versions();
-    if (!record::is_rule_version(list.kind())) return list;
+    const auto is_selected = [&](std::uint64_t id) {
+      if (list.kind() == pb::VERSION_KIND_IMAGES)
+        return version_conflicts_.get_superseded_products().contains(id) == are_superseded;
+      return !record::is_rule_version(list.kind()) || !differing_merchant_ids_.contains(id);
+    };
     pb::VersionList selected;
     selected.set_kind(list.kind());
     for (int index = 0; index < list.ids_size(); ++index) {
-      if (differing_merchant_ids_.contains(list.ids(index))) continue;
+      if (!is_selected(list.ids(index))) continue;
       selected.add_ids(list.ids(index));
       selected.add_versions(list.versions(index));
       selected.add_ages_hours(list.ages_hours(index));
@@ -277,7 +358,10 @@ class CatalogImport {
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
           if (record.last_position() > initial_.position) add_differing_merchants(record.write());
-          if (record.write().has_import_origin() && is_applied(record.write(), initial_)) {
+          // A committed import can no longer be refused.
+          const bool may_refuse = step_ != ImportStep::kSupersession;
+          if (may_refuse && record.write().has_import_origin() &&
+              is_applied(record.write(), initial_)) {
             RETURN_IF_ERROR(check_product_versions(record.write()));
           }
           if (record.last_position() <= run_.overwritten_position) {
@@ -286,8 +370,9 @@ class CatalogImport {
             version_conflicts_.add_write(record.write());
             RETURN_IF_ERROR(version_conflicts_.compact_saved_images(run_.read_input));
           }
-          return record.last_position() <= initial_.position ? check_earlier_import(record.write())
-                                                             : Status();
+          return may_refuse && record.last_position() <= initial_.position
+                     ? check_earlier_import(record.write())
+                     : Status();
         });
   }
 
@@ -368,6 +453,7 @@ class CatalogImport {
   const CatalogState& state_;
   const log_client::LogState initial_;
   const ImportRun run_;
+  const ImportStep step_;
   const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
   absl::flat_hash_set<MerchantId> differing_merchant_ids_;  // Kept, with other rules.
   VersionConflicts version_conflicts_;
@@ -407,8 +493,23 @@ Status append_catalog_state(log_client::LogClient& client, const CatalogState& s
   if (state.keeps_existing_rules) {
     ASSIGN_OR_RETURN(kept_merchant_ids, find_merchants_with_mode(client, initial, run));
   }
-  return CatalogImport(client, state, std::move(initial), run, std::move(kept_merchant_ids))
+  return CatalogImport(client, state, std::move(initial), run, std::move(kept_merchant_ids),
+                       run.import_id == 0 ? ImportStep::kUploads : ImportStep::kStaging)
       .append_writes(merchant_ids);
+}
+
+Result<absl::flat_hash_set<ProductId>> supersede_older_writes(log_client::LogClient& client,
+                                                              const CatalogState& state,
+                                                              const InputReader& read_input) {
+  if (std::ranges::none_of(state.writes, &pb::Write::has_import_versions))
+    return absl::flat_hash_set<ProductId>();
+  ASSIGN_OR_RETURN(log_client::LogState initial,
+                   client.get_state(make_deadline(kStateQueryTimeout)));
+  // Only a repeated command can find the log expired, long after the change feed has caught up.
+  if (initial.manifest->expired_position() > 0) return absl::flat_hash_set<ProductId>();
+  return CatalogImport(client, state, std::move(initial), {.read_input = read_input}, {},
+                       ImportStep::kSupersession)
+      .supersede_writes();
 }
 
 }  // namespace kestrel::bulk_import

@@ -1,5 +1,7 @@
 #include "tools/import/deduplication.h"
 
+#include "tools/import/row_marks.h"
+
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
@@ -46,6 +48,8 @@ Status remove_replaced_keys(const RowSource& source, std::vector<ImageKey>& keys
 void add_totals(const DistinctRows& part, DistinctRows& total) {
   total.row_count += part.row_count;
   total.aged_row_count += part.aged_row_count;
+  total.existing_row_count += part.existing_row_count;
+  total.removed_row_count += part.removed_row_count;
   total.row_checksum += part.row_checksum;
   total.first_time_ms = std::min(total.first_time_ms, part.first_time_ms);
   total.last_time_ms = std::max(total.last_time_ms, part.last_time_ms);
@@ -66,11 +70,11 @@ class Deduplicator {
     if (options_.stores_time_keys && bounds_.empty()) {
       ASSIGN_OR_RETURN(bounds_, select_bucket_bounds(context_, scan_));
     }
-    ASSIGN_OR_RETURN(
-        auto buckets,
-        read_buckets<ImageKey>(context_.store, scan_.image_keys,
-                               get_share_begin(kKeyBucketCount, task_index, task_count_),
-                               get_share_begin(kKeyBucketCount, task_index + 1, task_count_)));
+    const std::size_t begin = get_share_begin(kKeyBucketCount, task_index, task_count_);
+    const std::size_t end = get_share_begin(kKeyBucketCount, task_index + 1, task_count_);
+    ASSIGN_OR_RETURN(auto buckets,
+                     read_buckets<ImageKey>(context_.store, scan_.image_keys, begin, end));
+    ASSIGN_OR_RETURN(auto marks, read_buckets<RowMark>(context_.store, options_.marks, begin, end));
     BucketWriter<TimeKey> writer(
         context_.store, key_prefix, kKeyBucketCount, SIZE_MAX, [&](const TimeKey& key) {
           return std::upper_bound(bounds_.begin(), bounds_.end(), key) - bounds_.begin();
@@ -78,13 +82,16 @@ class Deduplicator {
     std::vector<DistinctRows> parts(buckets.size());
     RETURN_IF_ERROR(
         run_parallel_tasks(context_.options.thread_count, buckets.size(), [&](std::size_t index) {
-          return write_bucket(std::move(buckets[index]), writer, parts[index]);
+          return write_bucket(std::move(buckets[index]), std::move(marks[index]), writer,
+                              parts[index]);
         }));
     DistinctRows total;
     for (const DistinctRows& part : parts) add_totals(part, total);
     pb::ImportTaskResult result;
     result.set_row_count(total.row_count);
     result.set_aged_row_count(total.aged_row_count);
+    result.set_existing_row_count(total.existing_row_count);
+    result.set_removed_row_count(total.removed_row_count);
     result.set_row_checksum(total.row_checksum);
     result.set_first_time_ms(total.first_time_ms);
     result.set_last_time_ms(total.last_time_ms);
@@ -93,20 +100,28 @@ class Deduplicator {
   }
 
  private:
-  Status write_bucket(std::vector<ImageKey> keys, BucketWriter<TimeKey>& writer,
-                      DistinctRows& totals) const {
+  Status write_bucket(std::vector<ImageKey> keys, std::vector<RowMark> marks,
+                      BucketWriter<TimeKey>& writer, DistinctRows& totals) const {
     RETURN_IF_ERROR(remove_replaced_keys(context_.source, keys));
     std::vector<TimeKey> time_keys;
     time_keys.reserve(keys.size());
+    std::ranges::sort(marks, {}, &RowMark::location);
     for (const ImageKey& key : keys) {
+      const auto mark = std::ranges::lower_bound(marks, key.location, {}, &RowMark::location);
+      const bool is_marked = mark != marks.end() && mark->location == key.location;
+      if (is_marked && mark->kind != RowMark::kDelisted) {
+        ++(mark->kind == RowMark::kExisting ? totals.existing_row_count : totals.removed_row_count);
+        continue;
+      }
       const TimeMs time_ms = std::min(key.time_ms, context_.start_time_ms);
-      time_keys.push_back({time_ms, key.image_id, scan_.get_ordinal(key.location)});
+      time_keys.push_back({time_ms, key.image_id,
+                           scan_.get_ordinal(key.location) | (is_marked ? kDelistedRowFlag : 0)});
       totals.aged_row_count += time_ms < options_.cutoff_time_ms;
       totals.row_checksum += key.row_checksum;
       totals.first_time_ms = std::min(totals.first_time_ms, key.time_ms);
       totals.last_time_ms = std::max(totals.last_time_ms, key.time_ms);
     }
-    totals.row_count = keys.size();
+    totals.row_count = time_keys.size();
     return options_.stores_time_keys ? writer.add_entries(time_keys) : Status();
   }
 
@@ -133,8 +148,14 @@ Result<DistinctRows> deduplicate_rows(const ImportContext& context, const InputS
                           std::bind_front(&Deduplicator::run_task, &deduplicator)}));
   DistinctRows rows{.time_keys = collect_outputs(results)};
   for (const pb::ImportTaskResult& result : results) {
-    add_totals({result.row_count(), result.aged_row_count(), result.row_checksum(),
-                result.first_time_ms(), result.last_time_ms()},
+    add_totals({result.row_count(),
+                result.aged_row_count(),
+                result.row_checksum(),
+                result.first_time_ms(),
+                result.last_time_ms(),
+                {},
+                result.existing_row_count(),
+                result.removed_row_count()},
                rows);
   }
   return rows;

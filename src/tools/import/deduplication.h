@@ -8,6 +8,9 @@
 
 namespace kestrel::bulk_import {
 
+// Set in TimeKey::ordinal, and in the rank that it gets, if a RowMark delists the row.
+inline constexpr std::uint64_t kDelistedRowFlag = std::uint64_t{1} << 62;
+
 // Its order is that of the imported positions.
 struct TimeKey {
   TimeMs time_ms;
@@ -27,12 +30,16 @@ struct DistinctRows {
   TimeMs last_time_ms = 0;
   // Every key of a bucket precedes those of the next.
   BucketedObjects time_keys;
+  // The rows that a RowMark skips. The fields above omit them.
+  std::uint64_t existing_row_count = 0;
+  std::uint64_t removed_row_count = 0;
 };
 
 struct DeduplicationOptions {
   // Rows before this time count as aged.
   TimeMs cutoff_time_ms = 0;
   bool stores_time_keys = true;
+  BucketedObjects marks = {};  // See mark_rows.
 };
 
 // Returns kInvalidArgument if two rows have one image ID and time but differ.

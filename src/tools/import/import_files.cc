@@ -1,6 +1,7 @@
 #include "tools/import/import_files.h"
 
 #include "base/mutex.h"
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
@@ -35,8 +36,10 @@ class ImportFileWriter {
 
   Result<pb::ImportPlan> write_files(const InputScan& scan, const DistinctRows& rows) {
     for (const Tier tier : kTiers) {
-      ASSIGN_OR_RETURN(routers_[tier],
-                       routing::Router::create(manifest::get_staged_layout(job_, tier).routing()));
+      const pb::TierLayout& layout = manifest::stages_layouts(job_)
+                                         ? manifest::get_staged_layout(job_, tier)
+                                         : manifest::get_layout(manifest_, tier);
+      ASSIGN_OR_RETURN(routers_[tier], routing::Router::create(layout.routing()));
     }
     ASSIGN_OR_RETURN(
         const RowRanks ranks,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 namespace kestrel::bulk_import {
 
@@ -15,6 +16,11 @@ struct ImportOptions {
   std::uint64_t cold_partition_count = 0;
   // Uploaded rows are newer than the writes that precede the command.
   bool overwrites_earlier_writes = false;
+
+  bool appends = false;
+  // The input reflects the log through this position. Only for uploads, and with `appends`.
+  std::optional<std::uint64_t> base_position = std::nullopt;
+  std::optional<std::uint64_t> snapshot_version = std::nullopt;  // See pb::Manifest.
 
   // The next two bound memory, and must be equal in all shards. A task holds up to three copies of
   // its 32-byte keys, or of one batch of 176-byte rows.

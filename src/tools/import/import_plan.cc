@@ -13,7 +13,6 @@
 #include "cluster/routing/training.h"
 #include "cluster/summary/cluster_summary.h"
 #include "index/common/row_costs.h"
-#include "roles/controller/planner/import_admission.h"
 #include "tools/import/hot_row_size.h"
 #include "tools/import/row_tags.h"
 
@@ -289,25 +288,21 @@ void cancel_handoff(pb::Manifest& manifest) {
 
 }  // namespace
 
-Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
-                                      const DistinctRows& rows, const ClusterState& cluster) {
-  PreparedImport prepared{.watermark = cluster.manifest.watermark(),
-                          .start_time_ms = context.start_time_ms,
+PreparedImport start_plan(const ImportContext& context, const InputScan& scan,
+                          const DistinctRows& rows) {
+  PreparedImport prepared{.start_time_ms = context.start_time_ms,
                           .first_time_ms = std::min(rows.first_time_ms, context.start_time_ms),
                           .last_time_ms = std::min(rows.last_time_ms, context.start_time_ms)};
   pb::ImportPlan& plan = prepared.plan;
   plan.set_source_fingerprint(scan.fingerprint);
   plan.set_row_count(rows.row_count);
   plan.set_state_fingerprint(context.source.get_catalog_state().fingerprint);
-  ASSIGN_OR_RETURN(const Uploads uploads, sample_uploads(cluster));
-  plan.set_hot_upload_count(uploads.samples[Tier::kHot].row_count);
-  plan.set_cold_upload_count(uploads.samples[Tier::kCold].row_count);
-  // Later uploads follow the start of the import, and so every imported row.
-  if (uploads.first_hot_time_ms < prepared.last_time_ms) {
-    plan.mutable_overlap()->set_first_upload_time_ms(uploads.first_hot_time_ms);
-    plan.mutable_overlap()->set_last_imported_time_ms(prepared.last_time_ms);
-  }
-  ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
+  return prepared;
+}
+
+Result<planner::ImportKeys> estimate_import_keys(const ImportContext& context,
+                                                 const InputScan& scan,
+                                                 std::span<const ImageRow> sample) {
   planner::ImportKeys keys{
       estimate_key_counts(scan, sample),
       {context.options.hot_partition_count, context.options.cold_partition_count}};
@@ -317,6 +312,29 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
     keys.attribute_bytes_per_row =
         estimate_attribute_bytes(context.source.get_catalog_state().schema, scan, product_sample);
   }
+  return keys;
+}
+
+std::uint64_t choose_rows_per_file(const ImportOptions& options, std::uint64_t partition_count) {
+  return std::min(std::max(partition_count * kRowsPerSection, kMinRowsPerBatch),
+                  options.max_rows_per_batch);
+}
+
+Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
+                                      const DistinctRows& rows, const ClusterState& cluster) {
+  PreparedImport prepared = start_plan(context, scan, rows);
+  prepared.watermark = cluster.manifest.watermark();
+  pb::ImportPlan& plan = prepared.plan;
+  ASSIGN_OR_RETURN(const Uploads uploads, sample_uploads(cluster));
+  plan.set_hot_upload_count(uploads.samples[Tier::kHot].row_count);
+  plan.set_cold_upload_count(uploads.samples[Tier::kCold].row_count);
+  // Later uploads follow the start of the import, and so every imported row.
+  if (uploads.first_hot_time_ms < prepared.last_time_ms) {
+    plan.mutable_overlap()->set_first_upload_time_ms(uploads.first_hot_time_ms);
+    plan.mutable_overlap()->set_last_imported_time_ms(prepared.last_time_ms);
+  }
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
+  ASSIGN_OR_RETURN(const planner::ImportKeys keys, estimate_import_keys(context, scan, sample));
   ASSIGN_OR_RETURN(const planner::ImportLimits limits,
                    compute_limits(context, scan, rows, keys, cluster.manifest, plan));
   const LogPosition last_position = cluster.manifest.reserved_position_count();
@@ -334,8 +352,7 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   }
   const std::uint64_t partition_count =
       count_leaves(prepared.trees[Tier::kHot]) + count_leaves(prepared.trees[Tier::kCold]);
-  plan.set_rows_per_file(std::min(std::max(partition_count * kRowsPerSection, kMinRowsPerBatch),
-                                  context.options.max_rows_per_batch));
+  plan.set_rows_per_file(choose_rows_per_file(context.options, partition_count));
   return prepared;
 }
 
@@ -344,28 +361,39 @@ void suspend_handoffs(TimeMs expires_at_ms, pb::Manifest& manifest) {
   manifest::add_pin(manifest, manifest::kImportTrainingPin, expires_at_ms);
 }
 
-void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest) {
+pb::Job& add_pending_job(const PreparedImport& prepared, pb::Manifest& manifest) {
   // The watermark stays until the import ends.
   cancel_handoff(manifest);
   manifest::remove_pin(manifest, manifest::kImportTrainingPin);
 
   pb::Job& job = manifest::add_job(manifest, pb::JOB_KIND_IMPORT, prepared.start_time_ms);
-  pb::ImportPlan& plan = *job.mutable_import_plan() = prepared.plan;
+  *job.mutable_import_plan() = prepared.plan;
   pb::PendingImport& pending = *manifest.mutable_pending_import();
   pending.set_id(job.id());
-  pending.set_first_position(manifest.reserved_position_count() - plan.row_count() + 1);
-  pending.set_last_position(manifest.reserved_position_count());
+  pending.set_first_position(manifest.unused_position_count() - prepared.plan.row_count() + 1);
+  pending.set_last_position(manifest.unused_position_count());
   pending.set_first_time_ms(prepared.first_time_ms);
   pending.set_last_time_ms(prepared.last_time_ms);
+  return job;
+}
+
+pb::RowSet allocate_import_files(int partition_count, pb::Manifest& manifest) {
+  // Each tier's files have their own ID, so that they are collected separately.
+  pb::RowSet files;
+  files.set_key_prefix(manifest::make_build_prefix(manifest::allocate_ids(manifest)) + "import-" +
+                       generate_random_token(4));
+  files.set_max_section_count(partition_count);
+  return files;
+}
+
+void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest) {
+  pb::Job& job = add_pending_job(prepared, manifest);
   for (const Tier tier : kTiers) {
-    if (tier == Tier::kCold && plan.cold_row_count() == 0) continue;
+    if (tier == Tier::kCold && prepared.plan.cold_row_count() == 0) continue;
     const pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, tier) =
         make_staged_layout(prepared.trees[tier], manifest);
-    // Each tier's files have their own ID, so that they are collected separately.
-    pb::RowSet& files = manifest::get_mutable_import_files(plan, tier);
-    files.set_key_prefix(manifest::make_build_prefix(manifest::allocate_ids(manifest)) + "import-" +
-                         generate_random_token(4));
-    files.set_max_section_count(staged.partitions_size());
+    manifest::get_mutable_import_files(*job.mutable_import_plan(), tier) =
+        allocate_import_files(staged.partitions_size(), manifest);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/tier.h"
 #include "cluster/proto/log.pb.h"
 #include "cluster/proto/manifest.pb.h"
+#include "roles/controller/planner/import_admission.h"
 #include "tools/import/deduplication.h"
 #include "tools/import/uploaded_rows.h"
 
@@ -29,6 +30,16 @@ struct ClusterState {
   std::uint64_t build_budget_bytes = UINT64_MAX;  // Of the largest builder.
   pb::ClusterStatus status = {};
 };
+
+// The parts that prepare_append and add_append_job share with the first import.
+PreparedImport start_plan(const ImportContext& context, const InputScan& scan,
+                          const DistinctRows& rows);
+Result<planner::ImportKeys> estimate_import_keys(const ImportContext& context,
+                                                 const InputScan& scan,
+                                                 std::span<const ImageRow> sample);
+std::uint64_t choose_rows_per_file(const ImportOptions& options, std::uint64_t partition_count);
+pb::Job& add_pending_job(const PreparedImport& prepared, pb::Manifest& manifest);
+pb::RowSet allocate_import_files(int partition_count, pb::Manifest& manifest);
 
 // Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot
 // capacity, or give one hot partition more rows than a builder can hold. Uploads keep their tier,

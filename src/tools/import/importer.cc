@@ -7,18 +7,22 @@
 #include <thread>
 
 #include "cluster/log_client/store_check.h"
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/summary/cluster_summary.h"
 #include "index/common/row_costs.h"
+#include "tools/import/append_plan.h"
 #include "tools/import/catalog_import.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_plan.h"
 #include "tools/import/local_workspace.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/row_marks.h"
 #include "tools/import/row_tags.h"
+#include "tools/import/snapshot_version.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -34,17 +38,39 @@ struct CheckedInput {
   DistinctRows rows;
 };
 
+Result<InputScan> scan_and_check_input(const ImportContext& context) {
+  ASSIGN_OR_RETURN(InputScan scan, scan_input(context));
+  RETURN_IF_ERROR(check_row_tags(context.source, scan));
+  if (!scan.ignored_fields.empty()) {
+    fmt::print(stderr, "Ignored fields: {}\n", fmt::join(scan.ignored_fields, ", "));
+  }
+  return scan;
+}
+
 Result<CheckedInput> check_input(const ImportContext& context,
                                  const DeduplicationOptions& options) {
   CheckedInput input;
-  ASSIGN_OR_RETURN(input.scan, scan_input(context));
-  RETURN_IF_ERROR(check_row_tags(context.source, input.scan));
+  ASSIGN_OR_RETURN(input.scan, scan_and_check_input(context));
   ASSIGN_OR_RETURN(input.rows, deduplicate_rows(context, input.scan, options));
-  if (!input.scan.ignored_fields.empty()) {
-    fmt::print(stderr, "Ignored fields: {}\n", fmt::join(input.scan.ignored_fields, ", "));
-  }
   if (!context.source.get_fingerprint()) fmt::print("{}", describe_rows(input.scan, input.rows));
   return input;
+}
+
+// The files must not be older than the retained log, or they could restore what it has deleted.
+Status check_base_position(const ImportOptions& options, const pb::ManifestResponse& state) {
+  const LogPosition expired_position = state.manifest().expired_position();
+  if (options.base_position > state.commit_position()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--base-position {} is above the log's position {}; nothing was imported",
+                      *options.base_position, state.commit_position());
+  }
+  if (options.base_position.value_or(0) >= expired_position) return {};
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the log has expired through position {0}, so the import cannot tell which rows were deleted "
+      "or erased before it. Pass --append or --as-uploads with --base-position P, where P is at "
+      "least {0} and the files reflect every write through it; nothing was imported",
+      expired_position);
 }
 
 InputReader make_input_reader(const ImportContext& context, const InputScan& scan) {
@@ -61,12 +87,6 @@ InputReader make_input_reader(const ImportContext& context, const InputScan& sca
 
 const pb::Job* find_import_job(const pb::Manifest& manifest) {
   return manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
-}
-
-bool are_files_written(const pb::Manifest& manifest) {
-  const pb::Job* job = find_import_job(manifest);
-  return manifest.imported_through_position() > 0 ||
-         (job != nullptr && job->import_plan().are_files_written());
 }
 
 // Of the largest running builder. If all are silent, any of them may return, so the smallest
@@ -96,8 +116,8 @@ std::uint64_t find_max_build_budget(const pb::ClusterStatus& status, const pb::M
 
 bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
 
-Result<pb::ManifestResponse> wait_for_manifest(log_client::LogClient& client,
-                                               bool (*is_ready)(const pb::Manifest&)) {
+Result<pb::ManifestResponse> wait_for_manifest(
+    log_client::LogClient& client, const std::function<bool(const pb::Manifest&)>& is_ready) {
   for (const Deadline deadline = make_deadline(kLogTimeout); Clock::now() < deadline;
        std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(pb::ManifestResponse state, client.get_manifest(make_deadline(kLogTimeout)));
@@ -106,11 +126,9 @@ Result<pb::ManifestResponse> wait_for_manifest(log_client::LogClient& client,
   return absl::UnavailableError("the cluster needs a running controller and hot node");
 }
 
-// The log cannot protect acknowledged writes from an import below this level.
-Result<pb::ManifestResponse> wait_for_conflict_checks(log_client::LogClient& client) {
-  Result<pb::ManifestResponse> state = wait_for_manifest(client, [](const pb::Manifest& manifest) {
-    return manifest.feature_level() >= manifest::kImportConflictLevel;
-  });
+Result<pb::ManifestResponse> wait_for_level(log_client::LogClient& client, std::uint32_t level) {
+  Result<pb::ManifestResponse> state = wait_for_manifest(
+      client, [&](const pb::Manifest& manifest) { return manifest.feature_level() >= level; });
   if (!absl::IsUnavailable(state.status())) return state;
   return make_error(StatusCode::kUnavailable, "{}; this import also needs release {} on every node",
                     get_message(state.status()), get_version());
@@ -145,6 +163,37 @@ Status wait_for_hot_replicas(log_client::LogClient& client) {
   }
 }
 
+// Every write masks the rows of a bulk import. Where the files have a higher version than such a
+// write, their rows follow it as uploads. Reads the input again only if there may be one.
+Status upload_superseding_rows(log_client::LogClient& client, const RowSource& source,
+                               const ImportOptions& options) {
+  std::unique_ptr<LocalWorkspace> workspace;
+  InputScan scan;
+  const auto scan_once = [&]() -> Status {
+    if (workspace) return {};
+    ASSIGN_OR_RETURN(workspace, LocalWorkspace::create(source, options, get_wall_time_ms()));
+    ASSIGN_OR_RETURN(scan, scan_input(workspace->get_context()));
+    return {};
+  };
+  const auto read_input = [&](const auto& visit) {
+    RETURN_IF_ERROR(scan_once());
+    return make_input_reader(workspace->get_context(), scan)(visit);
+  };
+  ASSIGN_OR_RETURN(const absl::flat_hash_set<ProductId> product_ids,
+                   supersede_older_writes(client, source.get_catalog_state(), read_input));
+  if (product_ids.empty()) return {};
+  RETURN_IF_ERROR(scan_once());
+  const ImportContext& context = workspace->get_context();
+  RETURN_IF_ERROR(store_row_tags(client, source, scan));
+  ASSIGN_OR_RETURN(const DistinctRows rows, deduplicate_rows(context, scan, {}));
+  ASSIGN_OR_RETURN(
+      const UploadCounts counts,
+      upload_rows(client, context, scan, rows, context.options, {.product_ids = &product_ids}));
+  fmt::print("Uploaded {} images of {} products for which clients had written a lower version.\n",
+             counts.uploaded_count, product_ids.size());
+  return wait_for_hot_replicas(client);
+}
+
 Status make_conflict_error(const pb::Job& job) {
   return make_error(StatusCode::kFailedPrecondition,
                     "another import is in progress ({}); resume it with the same files and "
@@ -166,15 +215,35 @@ class Importer {
     ASSIGN_OR_RETURN(const pb::ManifestResponse state,
                      wait_for_manifest(client_, has_hot_capacity));
     RETURN_IF_ERROR(check_store());
+    if (options_.appends || options_.snapshot_version) {
+      RETURN_IF_ERROR(wait_for_level(client_, manifest::kRepeatedImportLevel).status());
+    }
     ASSIGN_OR_RETURN(const pb::Manifest manifest, update_manifest([&](pb::Manifest& next) {
-                       return join_preparation(state.log_time_ms(), next);
+                       return join_preparation(state, next);
                      }));
     preparation_ = manifest.import_preparation();
     if (!are_files_written(manifest)) RETURN_IF_ERROR(recover_from_error(write_rows()));
-    return wait_for_commit();
+    return options_.appends ? finish_append() : finish_first_import();
   }
 
  private:
+  bool is_committed(const pb::Manifest& manifest) const {
+    return options_.appends ? manifest::find_appended_import(manifest, preparation_.id()) != nullptr
+                            : manifest.imported_through_position() > 0;
+  }
+
+  // Returns nullptr unless the job is that of this command's import.
+  const pb::Job* find_own_job(const pb::Manifest& manifest) const {
+    const bool is_own = manifest.import_preparation().id() == preparation_.id() &&
+                        manifest.import_preparation().is_append() == options_.appends;
+    return is_own ? find_import_job(manifest) : nullptr;
+  }
+
+  bool are_files_written(const pb::Manifest& manifest) const {
+    const pb::Job* job = find_own_job(manifest);
+    return is_committed(manifest) || (job != nullptr && job->import_plan().are_files_written());
+  }
+
   Result<pb::ManifestResponse> get_manifest() {
     return client_.get_manifest(make_deadline(kLogTimeout));
   }
@@ -212,30 +281,69 @@ class Importer {
     return state;
   }
 
-  Status join_preparation(TimeMs time_ms, pb::Manifest& manifest) const {
-    if (manifest.reserved_position_count() == 0 && !are_files_written(manifest)) {
+  Status join_preparation(pb::ManifestResponse state, pb::Manifest& manifest) const {
+    const pb::Job* job = find_import_job(manifest);
+    const bool has_first_import = manifest.imported_through_position() > 0 ||
+                                  (job != nullptr && job->import_plan().are_files_written());
+    if (manifest.reserved_position_count() == 0 && (options_.appends || !has_first_import)) {
       return absl::FailedPreconditionError(
           "an earlier release created this cluster, and reserved no positions for a bulk import, "
-          ""
           "so nothing was imported. Create a new cluster, send it the writes that this one has "
           "had, and import there. Or pass --as-uploads, after --abort if an import is in "
           "progress, to send uploads, which get the current time");
     }
+    pb::ImportPreparation preparation;
+    preparation.set_input_signature(source_.get_signature());
+    preparation.set_is_append(options_.appends);
+    preparation.set_base_position(options_.base_position.value_or(0));
+    if (options_.snapshot_version) preparation.set_snapshot_version(*options_.snapshot_version);
+    const pb::ImportPreparation& current = manifest.import_preparation();
+    const auto identify_input = [](const pb::ImportPreparation& input) {
+      return std::tuple(input.input_signature(), input.is_append(), input.base_position(),
+                        input.has_snapshot_version(), input.snapshot_version());
+    };
     const bool is_same_input =
-        manifest.has_import_preparation() &&
-        manifest.import_preparation().input_signature() == source_.get_signature();
-    // The cluster finishes an import whose files are written. wait_for_commit compares the input.
-    if (const pb::Job* job = find_import_job(manifest)) {
+        manifest.has_import_preparation() && identify_input(current) == identify_input(preparation);
+    // The cluster finishes an import whose files are written. finish_first_import compares the
+    // input.
+    if (job != nullptr) {
       return is_same_input || manifest.reserved_position_count() == 0 ? Status()
                                                                       : make_conflict_error(*job);
     }
-    if (is_same_input || manifest.imported_through_position() > 0) return {};
-    pb::ImportPreparation& preparation = *manifest.mutable_import_preparation();
+    if (is_same_input || (has_first_import && !options_.appends)) return {};
+    // No record expires while the preparation exists.
+    state.mutable_manifest()->set_expired_position(manifest.expired_position());
+    RETURN_IF_ERROR(check_base_position(options_, state));
     preparation.set_id(manifest::allocate_ids(manifest));
-    preparation.set_input_signature(source_.get_signature());
-    preparation.set_started_at_ms(time_ms);
+    preparation.set_started_at_ms(state.log_time_ms());
     preparation.set_scan_task_count(count_scan_tasks(source_, options_.shard_count));
+    *manifest.mutable_import_preparation() = preparation;
     return {};
+  }
+
+  Result<CheckedInput> select_appended_rows(const ImportContext& context, TimeMs cutoff_time_ms) {
+    CheckedInput input;
+    ASSIGN_OR_RETURN(input.scan, scan_and_check_input(context));
+    DeduplicationOptions options{cutoff_time_ms};
+    ASSIGN_OR_RETURN(options.marks, mark_rows(client_, cluster_.credentials, context, input.scan,
+                                              preparation_.base_position()));
+    ASSIGN_OR_RETURN(input.rows, deduplicate_rows(context, input.scan, options));
+    return input;
+  }
+
+  // Without a job there is no commit to wait for, so the state applies at once.
+  Status commit_without_rows(const ImportContext& context, const CheckedInput& input) {
+    RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
+                                         input.scan.merchant_ids,
+                                         {.base_position = preparation_.base_position(),
+                                          .preparation_id = preparation_.id(),
+                                          .read_input = make_input_reader(context, input.scan)}));
+    return update_manifest([&](pb::Manifest& next) {
+             RETURN_IF_ERROR(check_preparation(next));
+             commit_empty_append(input.rows, next);
+             return Status();
+           })
+        .status();
   }
 
   Status write_rows() {
@@ -251,7 +359,14 @@ class Importer {
         .check_active = [this] { return get_active_manifest().status(); }};
     const TimeMs cutoff_time_ms =
         context.start_time_ms - convert_days_to_ms(cluster_.cluster.settings.handoff_age_days);
-    ASSIGN_OR_RETURN(const CheckedInput input, check_input(context, {cutoff_time_ms}));
+    // The log accepts no such write while the preparation exists.
+    if (options_.snapshot_version && options_.shard_index == 0) {
+      RETURN_IF_ERROR(check_snapshot_version(client_, *options_.snapshot_version,
+                                             preparation_.base_position()));
+    }
+    ASSIGN_OR_RETURN(const CheckedInput input, options_.appends
+                                                   ? select_appended_rows(context, cutoff_time_ms)
+                                                   : check_input(context, {cutoff_time_ms}));
     fingerprint_ = input.scan.fingerprint;
     RETURN_IF_ERROR(
         check_merchant_modes(client_, source_.get_catalog_state(), input.scan.merchant_ids));
@@ -259,9 +374,12 @@ class Importer {
     if (options_.shard_index > 0 && find_import_job(state.manifest()) == nullptr) {
       fmt::print(stderr, "Waiting for shard 0/{} to train the routing.\n", options_.shard_count);
     }
+    if (input.rows.row_count == 0 && options_.shard_index == 0)
+      return commit_without_rows(context, input);
     while (find_import_job(state.manifest()) == nullptr) {
       if (options_.shard_index == 0) {
-        RETURN_IF_ERROR(start_job(context, input, state, cutoff_time_ms));
+        RETURN_IF_ERROR(options_.appends ? start_append_job(context, input, state.manifest())
+                                         : start_job(context, input, state, cutoff_time_ms));
       } else {
         std::this_thread::sleep_for(kPollInterval);
       }
@@ -273,6 +391,7 @@ class Importer {
       const Status status =
           append_catalog_state(client_, source_.get_catalog_state(), input.scan.merchant_ids,
                                {.import_id = job_id,
+                                .base_position = preparation_.base_position(),
                                 .preparation_id = preparation_.id(),
                                 .read_input = make_input_reader(context, input.scan)});
       // The log has refused a write of an import that it still stages, as it would in a resumed
@@ -334,9 +453,36 @@ class Importer {
     return update_manifest(add_job).status();
   }
 
+  // The caller repeats it until the job exists.
+  Status start_append_job(const ImportContext& context, const CheckedInput& input,
+                          const pb::Manifest& manifest) {
+    ASSIGN_OR_RETURN(PreparedAppend prepared,
+                     prepare_append(context, input.scan, input.rows, manifest));
+    if (cluster_.cluster.settings.partition_hash_routing) {
+      for (pb::RoutingNode& node : prepared.splits) node.clear_centroids();
+    }
+    const auto add_job = [&](pb::Manifest& next) {
+      RETURN_IF_ERROR(check_preparation(next));
+      if (find_import_job(next) == nullptr) add_append_job(prepared, next);
+      return Status();
+    };
+    // The first update may only cancel a split, and a second one saves the training.
+    RETURN_IF_ERROR(update_manifest(add_job).status());
+    return update_manifest(add_job).status();
+  }
+
+  static int count_built_partitions(const pb::Manifest& manifest, const pb::Job& job) {
+    return manifest::stages_layouts(job) ? std::ssize(manifest::list_staged_partitions(job))
+                                         : manifest.cold().partitions_size();
+  }
+
   static void print_plan(const pb::Manifest& manifest, const DistinctRows& rows) {
     const pb::Job& job = *find_import_job(manifest);
     const pb::ImportPlan& plan = job.import_plan();
+    if (manifest::is_append(job)) {
+      return fmt::print(stderr, "Appending {} images to {} cold partitions.\n", plan.row_count(),
+                        count_built_partitions(manifest, job));
+    }
     fmt::print(stderr, "Importing {} cold images in {} partitions and {} hot images in {}.\n",
                plan.cold_row_count(), job.staged_cold().partitions_size(),
                plan.row_count() - plan.cold_row_count(), job.staged_hot().partitions_size());
@@ -354,7 +500,9 @@ class Importer {
     // What an outdated copy lacks is no reason to discard the import.
     if (Status status = check_store(); absl::IsFailedPrecondition(status)) return status;
     const auto discard_import = [&](pb::Manifest& next) {
-      const bool is_permanent = absl::IsInvalidArgument(error) || absl::IsDataLoss(error);
+      // A preparation holds back the log's expiry, and the rows to append change with time.
+      const bool is_permanent = absl::IsInvalidArgument(error) || absl::IsDataLoss(error) ||
+                                (options_.appends && absl::IsResourceExhausted(error));
       return is_permanent && check_preparation(next).ok() && !are_files_written(next)
                  ? remove_import(next)
                  : Status();
@@ -368,8 +516,9 @@ class Importer {
   }
 
   // Returns the manifest that follows the job's end.
-  Result<pb::Manifest> wait_for_builds(const pb::Job& first) {
-    const std::size_t partition_count = manifest::list_staged_partitions(first).size();
+  Result<pb::Manifest> wait_for_builds(const pb::Manifest& initial) {
+    const pb::Job& first = *find_import_job(initial);
+    const std::size_t partition_count = count_built_partitions(initial, first);
     std::size_t built_count = manifest::count_completed_tasks(first);
     ProgressPrinter progress("Building partitions", built_count, partition_count);
     std::set<std::string> printed_errors = {""};
@@ -379,7 +528,7 @@ class Importer {
                                                               kPollInterval, kSlowPollInterval));
       ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
       const pb::Job* job = manifest::find_by_id(state.manifest().jobs(), first.id());
-      if (job == nullptr && state.manifest().imported_through_position() == 0) {
+      if (job == nullptr && !is_committed(state.manifest())) {
         return absl::AbortedError("the import was aborted");
       }
       const std::size_t count = job ? manifest::count_completed_tasks(*job) : partition_count;
@@ -409,22 +558,67 @@ class Importer {
     }
   }
 
-  Status wait_for_commit() {
+  // Returns a manifest that follows the commit. Sets planned_row_count_ if it has to wait for that.
+  Result<pb::Manifest> wait_for_commit() {
     ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
-    pb::Manifest manifest = state.manifest();
-    if (!are_files_written(manifest)) return absl::AbortedError("the import was aborted");
-    std::optional<std::uint64_t> row_count;
-    if (const pb::Job* job = find_import_job(state.manifest())) {
-      row_count = job->import_plan().row_count();
-      ASSIGN_OR_RETURN(manifest, wait_for_builds(*job));
+    if (!are_files_written(state.manifest())) return absl::AbortedError("the import was aborted");
+    if (is_committed(state.manifest())) return state.manifest();
+    planned_row_count_ = find_import_job(state.manifest())->import_plan().row_count();
+    return wait_for_builds(state.manifest());
+  }
+
+  Status finish_append() {
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, wait_for_commit());
+    const pb::AppendedImport& appended =
+        *manifest::find_appended_import(manifest, preparation_.id());
+    if (appended.id() != 0) {
+      if (options_.shard_index == 0) RETURN_IF_ERROR(delist_stored_images());
+      RETURN_IF_ERROR(wait_for_replicas());
     }
+    const pb::AppendCounts& counts = appended.counts();
+    fmt::print("Skipped {} images whose IDs exist.\n", counts.existing_count());
+    fmt::print("Skipped {} images that a write has deleted, replaced or erased.\n",
+               counts.removed_count());
+    if (counts.recent_count() > 0) {
+      fmt::print(
+          "{} images are younger than handoff.age_days. They are cold, and --as-uploads "
+          "would make them hot.\n",
+          std::min(counts.recent_count(), counts.added_count()));
+    }
+    fmt::print("Imported {} images in {:.1f} s.\n", counts.added_count(), stopwatch_);
+    return {};
+  }
+
+  // The staged delistings apply to the appended rows and to later uploads, but not to the segments
+  // that the import has left as they are.
+  Status delist_stored_images() {
+    CatalogState state{.schema = source_.get_catalog_state().schema};
+    std::ranges::copy_if(source_.get_catalog_state().writes, std::back_inserter(state.writes),
+                         &pb::Write::has_delist_products);
+    if (state.writes.empty()) return {};
+    return append_catalog_state(client_, state, {},
+                                {.base_position = preparation_.base_position()});
+  }
+
+  Status finish_first_import() {
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, wait_for_commit());
     ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
     if (fingerprint != manifest.imported_source_fingerprint()) {
       return make_error(
           StatusCode::kFailedPrecondition,
           "the cluster already has the bulk import of other rows ({}), and these were not "
-          "imported. Pass --as-uploads to send them as uploads, which get the current time",
-          manifest.imported_source_fingerprint());
+          "imported. Pass --append to add them to the cold tier, or --as-uploads to send them as "
+          "uploads, which get the current time",
+          manifest.import_id() == 0 && manifest.appended_imports_size() > 0
+              ? "--append"
+              : manifest.imported_source_fingerprint());
+    }
+    if (options_.snapshot_version && (!manifest.has_snapshot_version() ||
+                                      manifest.snapshot_version() < *options_.snapshot_version)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "these rows were imported without the snapshot version {}, which was not "
+                        "stored. Add --append to store it",
+                        *options_.snapshot_version);
     }
     if (const std::string& state = source_.get_catalog_state().fingerprint;
         state != manifest.imported_state_fingerprint()) {
@@ -436,8 +630,10 @@ class Importer {
           manifest.imported_state_fingerprint(), state);
     }
     RETURN_IF_ERROR(wait_for_replicas());
-    if (row_count) {
-      fmt::print("Imported {} images in {:.1f} s.\n", *row_count, stopwatch_);
+    if (options_.shard_index == 0)
+      RETURN_IF_ERROR(upload_superseding_rows(client_, source_, options_));
+    if (planned_row_count_) {
+      fmt::print("Imported {} images in {:.1f} s.\n", *planned_row_count_, stopwatch_);
     } else {
       fmt::print("This source is already imported.\n");
     }
@@ -452,6 +648,7 @@ class Importer {
   const RecordReader read_records_;
   pb::ImportPreparation preparation_;
   std::string fingerprint_;  // Empty until the rows are read.
+  std::optional<std::uint64_t> planned_row_count_;
   bool has_waited_for_builder_ = false;
 };
 
@@ -466,22 +663,32 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
                          const ImportOptions& options) {
   const spdlog::stopwatch stopwatch;
   log_client::LogClient client(cluster);
-  RETURN_IF_ERROR(wait_for_conflict_checks(client).status());
+  // The log cannot protect acknowledged writes from an import below this level.
+  RETURN_IF_ERROR(wait_for_level(client, manifest::kImportConflictLevel).status());
   ASSIGN_OR_RETURN(const pb::ManifestResponse start, append_start_record(client));
+  RETURN_IF_ERROR(check_base_position(options, start));
+  const LogPosition base_position = options.base_position.value_or(0);
   ASSIGN_OR_RETURN(const auto workspace,
                    LocalWorkspace::create(source, options, get_wall_time_ms()));
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
   const CatalogState& state = source.get_catalog_state();
   RETURN_IF_ERROR(check_merchant_modes(client, state, input.scan.merchant_ids));
+  if (options.snapshot_version)
+    RETURN_IF_ERROR(check_snapshot_version(client, *options.snapshot_version, base_position));
   RETURN_IF_ERROR(append_catalog_state(
       client, state, input.scan.merchant_ids,
-      {.start_position = start.commit_position(),
+      {.base_position = base_position,
+       .start_position = start.commit_position(),
        .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0,
        .source_checksum = input.scan.compute_source_checksum(),
        .read_input = make_input_reader(workspace->get_context(), input.scan)}));
+  if (options.snapshot_version)
+    RETURN_IF_ERROR(store_snapshot_version(client, *options.snapshot_version, base_position));
   RETURN_IF_ERROR(store_row_tags(client, source, input.scan));
-  ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
-                                                          input.scan, input.rows, options, start));
+  ASSIGN_OR_RETURN(
+      const UploadCounts counts,
+      upload_rows(client, workspace->get_context(), input.scan, input.rows, options,
+                  {start.commit_position(), start.log_time_ms() - convert_days_to_ms(1)}));
   RETURN_IF_ERROR(wait_for_hot_replicas(client));
   if (counts.saved_count > 0) {
     fmt::print("Skipped {} images that another run saved.\n", counts.saved_count);
@@ -502,11 +709,20 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
   return {};
 }
 
-Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source) {
+Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source,
+                            const ImportOptions& options) {
   log_client::LogClient client(cluster);
-  ASSIGN_OR_RETURN(const pb::ManifestResponse start, wait_for_conflict_checks(client));
-  RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {},
-                                       {.start_position = start.commit_position()}));
+  ASSIGN_OR_RETURN(const pb::ManifestResponse start,
+                   wait_for_level(client, manifest::kImportConflictLevel));
+  RETURN_IF_ERROR(check_base_position(options, start));
+  const LogPosition base_position = options.base_position.value_or(0);
+  if (options.snapshot_version)
+    RETURN_IF_ERROR(check_snapshot_version(client, *options.snapshot_version, base_position));
+  RETURN_IF_ERROR(append_catalog_state(
+      client, source.get_catalog_state(), {},
+      {.base_position = base_position, .start_position = start.commit_position()}));
+  if (options.snapshot_version)
+    RETURN_IF_ERROR(store_snapshot_version(client, *options.snapshot_version, base_position));
   fmt::print("Imported 0 images.\n");
   return {};
 }

@@ -9,8 +9,8 @@
 namespace kestrel::bulk_import {
 
 // Starts, joins or resumes the bulk import of `source`, and returns once it is committed. Returns
-// kFailedPrecondition if the cluster has the bulk import of another source, or no reserved
-// positions.
+// kFailedPrecondition if the cluster has no reserved positions or, unless it appends, the bulk
+// import of another source.
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options);
 
@@ -19,7 +19,8 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
                          const ImportOptions& options);
 
 // For a source without files of rows.
-Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source);
+Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source,
+                            const ImportOptions& options);
 
 // Validates and describes the rows.
 Status check_rows(const RowSource& source, const ImportOptions& options);

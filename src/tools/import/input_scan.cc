@@ -71,7 +71,7 @@ class ScanTask {
         key_prefix_(key_prefix),
         slices_(list_task_files(context, task_index)),
         key_writer_(context.store, key_prefix, kKeyBucketCount, context.options.max_keys_per_task,
-                    [](const ImageKey& key) { return mix_bits(key.image_id) % kKeyBucketCount; }),
+                    [](const ImageKey& key) { return get_key_bucket(key.image_id); }),
         sampler_(count_task_sample_rows(context)),
         product_sampler_(count_task_sample_rows(context) / kRowsPerProductSampleRow) {
     result_.mutable_file_row_counts()->Resize(slices_.size(), 0);
@@ -196,6 +196,41 @@ std::vector<FileSlice> InputScan::make_slices(std::uint64_t begin, std::uint64_t
     begin = slice_end;
   }
   return slices;
+}
+
+RowLocation InputScan::get_location(std::uint64_t ordinal) const {
+  const std::size_t file_index =
+      std::ranges::upper_bound(first_ordinals, ordinal) - first_ordinals.begin() - 1;
+  return file_index * kMaxRowsPerFile + (ordinal - first_ordinals[file_index]);
+}
+
+Result<RowIds> read_row_ids(const ImportContext& context, const InputScan& scan,
+                            std::uint64_t begin, std::uint64_t end) {
+  RowIds ids;
+  for (auto* column : {&ids.image_ids, &ids.product_ids, &ids.merchant_ids})
+    column->resize(end - begin);
+  std::atomic<std::uint64_t> input_checksum = 0;
+  const auto add_rows = [&](RowLocation first_location, std::span<const ImageRow> rows,
+                            const AttributeTable&) {
+    input_checksum += compute_input_checksum(first_location, rows);
+    for (std::size_t index = scan.get_ordinal(first_location) - begin; const ImageRow& row : rows) {
+      ids.image_ids[index] = row.image_id;
+      ids.product_ids[index] = row.product_id;
+      ids.merchant_ids[index++] = row.merchant_id;
+    }
+    return Status();
+  };
+  ParallelReader reader(context.source, context.start_time_ms, context.options.thread_count);
+  RETURN_IF_ERROR(reader.read_slices(scan.make_slices(begin, end), add_rows));
+  ids.input_checksum = input_checksum;
+  return ids;
+}
+
+Status check_input_unchanged(const InputScan& scan, std::uint64_t input_checksum) {
+  if (input_checksum == scan.input_checksum) return {};
+  return absl::InvalidArgumentError(
+      "the input files changed after they were first read, or differ between shards; run the "
+      "command again");
 }
 
 std::size_t count_scan_tasks(const RowSource& source, std::uint64_t shard_count) {

@@ -9,6 +9,8 @@ namespace kestrel::bulk_import {
 // The buckets of the shuffles by image ID and by upload time. One bucket must fit in memory.
 inline constexpr std::size_t kKeyBucketCount = 1024;
 
+inline std::size_t get_key_bucket(ImageId image_id) { return mix_bits(image_id) % kKeyBucketCount; }
+
 struct ImageKey {
   ImageId image_id;
   TimeMs time_ms;  // As in the input: it may be kMissingTime.
@@ -37,8 +39,17 @@ struct InputScan {
   std::uint64_t get_ordinal(RowLocation location) const {
     return first_ordinals[location / kMaxRowsPerFile] + location % kMaxRowsPerFile;
   }
+  RowLocation get_location(std::uint64_t ordinal) const;
   // The rows with ordinals [begin, end).
   std::vector<FileSlice> make_slices(std::uint64_t begin, std::uint64_t end) const;
+};
+
+// Parallel arrays of consecutive rows.
+struct RowIds {
+  std::vector<ImageId> image_ids;
+  std::vector<ProductId> product_ids;
+  std::vector<MerchantId> merchant_ids;
+  std::uint64_t input_checksum = 0;  // Their term of InputScan::input_checksum.
 };
 
 // Returns the value for ImportContext::scan_task_count.
@@ -46,6 +57,12 @@ std::size_t count_scan_tasks(const RowSource& source, std::uint64_t shard_count)
 
 // Returns kInvalidArgument, with the file, row and field, for invalid input.
 Result<InputScan> scan_input(const ImportContext& context);
+
+// Reads the rows with ordinals [begin, end) again.
+Result<RowIds> read_row_ids(const ImportContext& context, const InputScan& scan,
+                            std::uint64_t begin, std::uint64_t end);
+// Returns kInvalidArgument unless `input_checksum`, the sum over all rows, is that of `scan`.
+Status check_input_unchanged(const InputScan& scan, std::uint64_t input_checksum);
 
 // Returns a uniform sample of up to about a million rows, which is the same in every shard. Their
 // times are at most the import's start time.

@@ -44,28 +44,6 @@ pb::Write make_upload(const RowBatch& batch) {
   return write;
 }
 
-Result<UploadFilter::RowIds> read_row_ids(const ImportContext& context, const InputScan& scan,
-                                          std::size_t first_batch_index) {
-  const std::uint64_t begin = first_batch_index * kRowsPerBatch;
-  const std::uint64_t end =
-      std::min(begin + kBatchesPerFilter * kRowsPerBatch, scan.get_row_count());
-  UploadFilter::RowIds ids;
-  for (auto* column : {&ids.image_ids, &ids.product_ids, &ids.merchant_ids})
-    column->resize(end - begin);
-  const auto add_rows = [&](RowLocation first_location, std::span<const ImageRow> rows,
-                            const AttributeTable&) {
-    for (std::size_t index = scan.get_ordinal(first_location) - begin; const ImageRow& row : rows) {
-      ids.image_ids[index] = row.image_id;
-      ids.product_ids[index] = row.product_id;
-      ids.merchant_ids[index++] = row.merchant_id;
-    }
-    return Status();
-  };
-  ParallelReader reader(context.source, context.start_time_ms, context.options.thread_count);
-  RETURN_IF_ERROR(reader.read_slices(scan.make_slices(begin, end), add_rows));
-  return ids;
-}
-
 // An election can leave an attempt without an outcome. A second copy changes nothing: rules,
 // delistings and versions only add, and the log rejects the later copy of rows as outdated.
 Result<pb::AppendResponse> append_until_decided(log_client::LogClient& client,
@@ -131,7 +109,7 @@ Status append_write(log_client::LogClient& client, const pb::Write& write) {
 
 Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportContext& context,
                                  const InputScan& scan, const DistinctRows& rows,
-                                 const ImportOptions& options, const pb::ManifestResponse& start) {
+                                 const ImportOptions& options, const UploadRun& run) {
   ASSIGN_OR_RETURN(const RowRanks ranks, rank_rows(context, scan, rows, {"rank", kRowsPerBatch}));
   RankedRowReader reader(context, scan, ranks);
   ProgressPrinter progress("Uploading", 0, rows.row_count);
@@ -139,16 +117,20 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
   std::uint64_t write_index = 0;
   pb::ImportOrigin origin;
   origin.set_source_checksum(scan.compute_source_checksum());
-  origin.set_start_position(start.commit_position());
+  origin.set_start_position(run.start_position);
+  origin.set_checked_position(options.base_position.value_or(0));
   std::optional<UploadFilter> filter;
   UploadCounts counts;
   for (std::size_t batch_index = 0; batch_index < ranks.batch_count; ++batch_index) {
     if (batch_index % kBatchesPerFilter == 0) filter.reset();
     if (!filter) {
-      ASSIGN_OR_RETURN(UploadFilter::RowIds ids, read_row_ids(context, scan, batch_index));
+      const std::uint64_t begin = batch_index * kRowsPerBatch;
+      const std::uint64_t end =
+          std::min(begin + kBatchesPerFilter * kRowsPerBatch, scan.get_row_count());
+      ASSIGN_OR_RETURN(RowIds ids, read_row_ids(context, scan, begin, end));
       filter.emplace(std::move(ids), context.source.get_catalog_state(), origin,
-                     start.log_time_ms(),
-                     options.overwrites_earlier_writes ? start.commit_position() : 0);
+                     run.min_saved_time_ms,
+                     options.overwrites_earlier_writes ? run.start_position : 0);
     }
     std::vector<ImageRow> batch(reader.get_batch_size(batch_index));
     RETURN_IF_ERROR(reader.load_ranks(batch_index, batch_index + 1));
@@ -162,6 +144,10 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
     ASSIGN_OR_RETURN(const std::uint64_t batch_checksum, reader.read_batch(batch_index, add_block));
     input_checksum += batch_checksum;
     std::erase_if(batch, [](const ImageRow& row) { return row.position == kNoRank; });
+    if (run.product_ids != nullptr) {
+      progress.add_progress(std::erase_if(
+          batch, [&](const ImageRow& row) { return !run.product_ids->contains(row.product_id); }));
+    }
     for (std::size_t begin = 0; begin < batch.size(); begin += kRowsPerWrite, ++write_index) {
       const auto part =
           std::span(batch).subspan(begin, std::min(kRowsPerWrite, batch.size() - begin));

@@ -1,6 +1,8 @@
 // The parts of an import that are ordinary writes to the log.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "cluster/log_client/log_client.h"
 #include "tools/import/row_ranking.h"
 
@@ -17,11 +19,16 @@ struct UploadCounts {
   std::uint64_t deleted_count = 0;     // Of those, see UploadFilter::needs_deletion.
 };
 
+struct UploadRun {
+  LogPosition start_position = 0;  // See pb::ImportOrigin.
+  TimeMs min_saved_time_ms = 0;    // An earlier run's upload of a row counts from this time on.
+  const absl::flat_hash_set<ProductId>* product_ids = nullptr;  // Selects rows. Null means all.
+};
+
 // Uploads the share of the rows that `options` selects, except saved and overridden ones. They get
-// the current time. Waits while the hot tier is full. `start` is the log's state when the command
-// started.
+// the current time. Waits while the hot tier is full.
 Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportContext& context,
                                  const InputScan& scan, const DistinctRows& rows,
-                                 const ImportOptions& options, const pb::ManifestResponse& start);
+                                 const ImportOptions& options, const UploadRun& run);
 
 }  // namespace kestrel::bulk_import

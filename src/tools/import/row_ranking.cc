@@ -42,8 +42,9 @@ Result<RowRanks> rank_rows(const ImportContext& context, const InputScan& scan,
                                            get_first_bucket(task_index + 1)));
     BucketWriter<RankEntry> writer(
         context.store, key_prefix, 2 * ranks.batch_count, SIZE_MAX, [&](const RankEntry& entry) {
+          const bool is_cold = (entry.rank & ~kDelistedRowFlag) < options.cold_row_count;
           return get_bucket(entry.ordinal / options.rows_per_batch,
-                            entry.rank < options.cold_row_count ? Tier::kCold : Tier::kHot);
+                            is_cold ? Tier::kCold : Tier::kHot);
         });
     RETURN_IF_ERROR(
         run_parallel_tasks(context.options.thread_count, buckets.size(), [&](std::size_t index) {
@@ -52,7 +53,10 @@ Result<RowRanks> rank_rows(const ImportContext& context, const InputScan& scan,
           std::vector<RankEntry> entries;
           entries.reserve(keys.size());
           std::uint64_t rank = first_ranks[first_bucket + index];
-          for (const TimeKey& key : keys) entries.push_back({key.ordinal, rank++});
+          for (const TimeKey& key : keys) {
+            entries.push_back(
+                {key.ordinal & ~kDelistedRowFlag, rank++ | (key.ordinal & kDelistedRowFlag)});
+          }
           return writer.add_entries(entries);
         }));
     pb::ImportTaskResult result;
@@ -94,7 +98,9 @@ Result<std::uint64_t> RankedRowReader::read_batch(std::size_t batch_index, const
     const std::uint64_t first_ordinal = scan_.get_ordinal(first_location);
     std::size_t rank_index = first_ordinal - first_ordinal_;
     for (ImageRow& row : rows) {
-      row.position = ranks_by_ordinal_[rank_index++];
+      const std::uint64_t rank = ranks_by_ordinal_[rank_index++];
+      row.position = rank == kNoRank ? kNoRank : rank & ~kDelistedRowFlag;
+      row.is_delisted = row.position != rank;
       row.uploaded_at_ms = std::min(row.uploaded_at_ms, context_.start_time_ms);
     }
     visit(first_ordinal - begin, rows, attributes);
@@ -103,13 +109,6 @@ Result<std::uint64_t> RankedRowReader::read_batch(std::size_t batch_index, const
   RETURN_IF_ERROR(reader_.read_slices(scan_.make_slices(begin, begin + get_batch_size(batch_index)),
                                       add_ranks));
   return input_checksum.load();
-}
-
-Status check_input_unchanged(const InputScan& scan, std::uint64_t input_checksum) {
-  if (input_checksum == scan.input_checksum) return {};
-  return absl::InvalidArgumentError(
-      "the input files changed after they were first read, or differ between shards; run the "
-      "command again");
 }
 
 }  // namespace kestrel::bulk_import

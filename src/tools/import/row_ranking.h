@@ -31,7 +31,7 @@ inline constexpr std::uint64_t kNoRank = UINT64_MAX;
 class RankedRowReader {
  public:
   // Runs concurrently. rows[i] is row first_index + i of the batch. Its `position` is its rank, or
-  // kNoRank if another row replaces it, and its time is at most the import's start time.
+  // kNoRank if it is replaced or skipped, and its time is at most the import's start time.
   using Visitor = std::function<void(std::size_t first_index, std::span<const ImageRow> rows,
                                      const AttributeTable&)>;
 
@@ -55,8 +55,5 @@ class RankedRowReader {
   std::uint64_t first_ordinal_ = 0;
   std::vector<std::uint64_t> ranks_by_ordinal_;
 };
-
-// Returns kInvalidArgument unless `input_checksum`, the sum over all batches, is that of `scan`.
-Status check_input_unchanged(const InputScan& scan, std::uint64_t input_checksum);
 
 }  // namespace kestrel::bulk_import

@@ -47,6 +47,7 @@ struct CatalogState {
   std::string fingerprint = {};
   // The values of the writes and rows are encoded with it. See schema_import.h.
   attributes::SharedSchema schema = std::make_shared<attributes::Schema>();
+  std::optional<std::uint64_t> snapshot_version = std::nullopt;  // Of an exported cluster.
 };
 
 // Reads one file from its start. Not thread-safe.

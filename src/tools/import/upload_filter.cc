@@ -1,15 +1,15 @@
 #include "tools/import/upload_filter.h"
 
-#include "cluster/record/decoding.h"
+#include "cluster/record/attribute_words.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
 
 UploadFilter::UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
-                           TimeMs start_time_ms, LogPosition overwritten_position)
+                           TimeMs min_saved_time_ms, LogPosition overwritten_position)
     : file_versions_(state),
       origin_(origin),
-      min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
+      min_saved_time_ms_(min_saved_time_ms),
       overwritten_position_(overwritten_position),
       saved_images_(ids.image_ids),
       deleted_images_(saved_images_),
@@ -60,7 +60,8 @@ void UploadFilter::add_versions(const pb::Write& write) {
     const TimeMs age_hours = index < list.ages_hours_size() ? list.ages_hours(index) : 0;
     record::ProductVersion& stored =
         (import_id == 0 ? stored_versions_ : staged_versions_[import_id])[list.ids(index)];
-    if (stored.expiry_time_ms <= log_time_ms_)
+    if (stored.expiry_time_ms <= log_time_ms_ ||
+        (list.replaces_lower_versions() && stored.version < list.versions(index)))
       stored = {list.versions(index), expiry_time_ms - age_hours * 3'600'000};
   }
 }
@@ -104,16 +105,36 @@ void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
 // because the command stores the versions before it sends the rows.
 void UploadFilter::add_overrides(const pb::Write& write) {
   const pb::ImageUpload& upload = write.upload_images();
+  if (write.has_delete_products() && !write.versions().empty()) {
+    pb::Write deletion;
+    for (int index = 0; const ProductId id : write.delete_products().ids()) {
+      if (!is_superseded(id, write.versions(index++)))
+        deletion.mutable_delete_products()->add_ids(id);
+    }
+    return overrides_.add_write(deletion);
+  }
   const bool precedes_files =
       upload.replaces_product() && !write.versions().empty() &&
       write.versions(0) <=
           file_versions_.find_version({pb::VERSION_KIND_IMAGES, upload.product_ids(0)});
   if (!precedes_files) return overrides_.add_write(write, log_time_ms_);
+  if (is_superseded(upload.product_ids(0), write.versions(0))) return;
   pb::Write product_deletion;
   product_deletion.mutable_delete_products()->add_ids(upload.product_ids(0));
   overrides_.add_write(product_deletion);
   for (const ImageId id : upload.image_ids()) {
     if (saved_images_.contains(id)) movable_images_.emplace(id, upload.product_ids(0));
+  }
+}
+
+void UploadFilter::add_attribute_changes(const pb::Record& record) {
+  for (const pb::AttributeChange& change : record.write().change_product_attributes().changes()) {
+    if (!overrides_.is_imported_product(change.id()) ||
+        (change.has_version() && is_superseded(change.id(), change.version()))) {
+      continue;
+    }
+    attribute_changes_.add_change(change.id(), record.last_position(),
+                                  record::pack_attributes(change.values()));
   }
 }
 
@@ -132,10 +153,7 @@ void UploadFilter::add_record(const pb::Record& record) {
   }
   if (record.last_position() > overwritten_position_) {
     add_overrides(write);
-    for (const auto& [product_id, position, words] : record::list_attribute_changes(record)) {
-      if (overrides_.is_imported_product(product_id))
-        attribute_changes_.add_change(product_id, position, words);
-    }
+    add_attribute_changes(record);
   } else if (overwritten_) {
     overwritten_->add_write(write);
   }

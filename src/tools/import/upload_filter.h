@@ -8,29 +8,24 @@
 #include "cluster/record/attribute_changes.h"
 #include "cluster/record/row_overrides.h"
 #include "tools/import/imported_versions.h"
+#include "tools/import/input_scan.h"
 
 namespace kestrel::bulk_import {
 
-// Follows the log from its start, to find the imported rows that must not be uploaded. Not
-// thread-safe.
+// Follows the log from the origin's checked_position, to find the imported rows that must not be
+// uploaded. Not thread-safe.
 class UploadFilter {
  public:
-  struct RowIds {
-    std::vector<ImageId> image_ids;
-    std::vector<ProductId> product_ids;
-    std::vector<MerchantId> merchant_ids;
-  };
-
   // Writes up to `overwritten_position` override no row. `state` must outlive this.
   UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
-               TimeMs start_time_ms, LogPosition overwritten_position);
+               TimeMs min_saved_time_ms, LogPosition overwritten_position);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
 
   const pb::ImportOrigin& get_origin() const { return origin_; }
-  // Whether the last import of the image was one of the same source, within 24 hours, and no write
-  // has to be overwritten.
+  // Whether the last import of the image was one of the same source, since `min_saved_time_ms`,
+  // and no write has to be overwritten.
   bool is_saved(const ImageRow& row) const {
     return saved_images_.get_flag(row.image_id) &&
            !(overwritten_ &&
@@ -58,6 +53,11 @@ class UploadFilter {
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
   void add_overrides(const pb::Write& write);
+  void add_attribute_changes(const pb::Record& record);
+  // Whether the files have a higher version of the product, so that such a write overrides nothing.
+  bool is_superseded(ProductId product_id, std::uint64_t version) const {
+    return version < file_versions_.find_version({pb::VERSION_KIND_IMAGES, product_id});
+  }
 
   const ImportedVersions file_versions_;
   Versions stored_versions_;

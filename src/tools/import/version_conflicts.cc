@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "cluster/attributes/schema.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
@@ -16,11 +15,8 @@ constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kItemNames = {
 
 VersionConflicts::VersionConflicts(const CatalogState& state,
                                    const absl::flat_hash_set<MerchantId>& kept_merchant_ids,
-                                   bool is_bulk_import)
-    : kept_merchant_ids_(kept_merchant_ids),
-      state_(state),
-      is_bulk_import_(is_bulk_import),
-      imported_versions_(state) {
+                                   ImportStep step)
+    : kept_merchant_ids_(kept_merchant_ids), state_(state), step_(step), imported_versions_(state) {
   for (const pb::Write& write : state.writes) {
     for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
       std::uint64_t& version = merchant_attribute_versions_[change.id()];
@@ -40,25 +36,22 @@ void VersionConflicts::add_write(const pb::Write& write) {
   for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write)) {
     const Item item{record::get_version_kind(write), id};
     const std::uint64_t version = write.versions(index++);
-    record_product(item);
     if (write.has_delete_images() || write.has_delete_merchants()) {
       std::uint64_t& min_version = deletion_versions_.try_emplace(item, version).first->second;
       min_version = std::min(min_version, version);
     }
-    if (version < find_imported_version(item)) {
-      conflicting_versions_[item] = version;
-    } else {
+    if (item.first == pb::VERSION_KIND_IMAGES) add_product_version(id, version);
+    if (version >= find_imported_version(item)) {
       conflicting_versions_.erase(item);
-      // A replacement or deletion masks the imported rows, to which the older change would apply.
-      if (item.first == pb::VERSION_KIND_IMAGES)
-        older_changes_.erase({pb::ATTRIBUTE_TARGET_PRODUCT, id});
+    } else if (item.first != pb::VERSION_KIND_IMAGES) {
+      conflicting_versions_[item] = version;
     }
   }
   add_product_changes(write);
   add_merchant_changes(write);
   if (!write.versions().empty()) add_other_kinds(write);
-  if (max_product_version_ && !write.has_import_origin()) update_saved_images(write);
-  if (write.has_import_origin() && is_bulk_import_) {
+  if (max_product_version_) update_saved_images(write);
+  if (write.has_import_origin() && step_ == ImportStep::kStaging) {
     for (const ProductId id : write.upload_images().product_ids())
       record_product({pb::VERSION_KIND_IMAGES, id});
   }
@@ -66,7 +59,7 @@ void VersionConflicts::add_write(const pb::Write& write) {
   for (int index = 0; index < earlier.ids_size(); ++index) {
     const Item item{earlier.kind(), earlier.ids(index)};
     // A deletion masks the rows of a bulk import, whatever version an earlier import has stored.
-    if (!is_bulk_import_) record_product(item);
+    if (step_ == ImportStep::kUploads) record_product(item);
     if (const auto version = find_imported_version(item);
         version && version != earlier.versions(index)) {
       conflicting_versions_[item] = earlier.versions(index);
@@ -85,17 +78,25 @@ void VersionConflicts::add_overwritten_write(const pb::Write& write) {
   add_merchant_changes(write);  // --overwrite replaces only images.
 }
 
+void VersionConflicts::add_product_version(ProductId product_id, std::uint64_t version) {
+  const auto imported_version = find_imported_version({pb::VERSION_KIND_IMAGES, product_id});
+  if (!imported_version) return;
+  client_versions_[product_id] = version;
+  if (version < *imported_version) {
+    superseded_product_ids_.insert(product_id);
+  } else {
+    // It masks the imported rows, and so every older write's effect on them.
+    superseded_product_ids_.erase(product_id);
+    received_product_ids_.insert(product_id);
+  }
+}
+
 void VersionConflicts::add_product_changes(const pb::Write& write) {
   for (const pb::AttributeChange& change : write.change_product_attributes().changes()) {
     const auto imported_version = find_imported_version({pb::VERSION_KIND_IMAGES, change.id()});
-    if (!change.has_version() || !imported_version) continue;
-    const std::pair key(pb::ATTRIBUTE_TARGET_PRODUCT, change.id());
-    // A higher version does not show that the replacement with the files' version has applied.
-    if (change.version() < *imported_version) {
-      older_changes_[key] = {change.version(), *imported_version};
-    } else if (change.version() == *imported_version) {
-      older_changes_.erase(key);
-    }
+    // A later, higher version does not show that the files' replacement has applied.
+    if (change.has_version() && change.version() < imported_version)
+      superseded_product_ids_.insert(change.id());
   }
 }
 
@@ -104,11 +105,10 @@ void VersionConflicts::add_merchant_changes(const pb::Write& write) {
   for (const pb::AttributeChange& change : write.change_merchant_attributes().changes()) {
     const auto imported = merchant_attribute_versions_.find(change.id());
     if (!change.has_version() || imported == merchant_attribute_versions_.end()) continue;
-    const std::pair key(pb::ATTRIBUTE_TARGET_MERCHANT, change.id());
     if (change.version() < imported->second) {
-      older_changes_[key] = {change.version(), imported->second};
+      older_changes_[change.id()] = {change.version(), imported->second};
     } else {
-      older_changes_.erase(key);
+      older_changes_.erase(change.id());
     }
   }
 }
@@ -136,50 +136,44 @@ void VersionConflicts::add_other_kinds(const pb::Write& write) {
   }
 }
 
-bool VersionConflicts::has_newer_product(std::optional<std::uint64_t> version) const {
+std::optional<std::uint64_t> VersionConflicts::find_max_unsent_version() const {
+  std::optional<std::uint64_t> max_version;
   for (const pb::Write& write : state_.writes) {
     const pb::VersionList& list = write.import_versions();
     if (list.kind() != pb::VERSION_KIND_IMAGES) continue;
     for (int index = 0; index < list.ids_size(); ++index) {
-      if (list.versions(index) > version && !received_product_ids_.contains(list.ids(index)))
-        return true;
+      if (list.versions(index) <= max_version) continue;
+      const auto sent = client_versions_.find(list.ids(index));
+      if (sent == client_versions_.end() || sent->second < list.versions(index))
+        max_version = list.versions(index);
     }
   }
-  return false;
+  return max_version;
 }
 
-Status VersionConflicts::check_deletions(const InputReader& read_input) {
+Status VersionConflicts::find_superseded_deletions(const InputReader& read_input) {
+  const auto deletion_versions = std::exchange(deletion_versions_, {});
   std::uint64_t min_version = UINT64_MAX;
-  for (const auto& [item, version] : deletion_versions_)
+  for (const auto& [item, version] : deletion_versions)
     min_version = std::min(min_version, version);
+  // An UploadFilter compares each row's stored version with the deletions.
+  if (step_ == ImportStep::kUploads || find_max_unsent_version() <= min_version) return {};
   std::mutex mutex;
-  Status conflict;
   const auto check_row = [&](const ImageRow& row, const Item& item) {
-    const auto deletion = deletion_versions_.find(item);
-    if (deletion == deletion_versions_.end() || received_product_ids_.contains(row.product_id))
+    const auto deletion = deletion_versions.find(item);
+    if (deletion == deletion_versions.end() || received_product_ids_.contains(row.product_id) ||
+        find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id}) <= deletion->second) {
       return;
-    const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id});
-    if (version <= deletion->second) return;
+    }
     const std::lock_guard lock(mutex);
-    if (!conflict.ok()) return;
-    conflict =
-        make_error(StatusCode::kInvalidArgument,
-                   "the lower version would win: a client deleted {}_id={} with version={}, "
-                   "and the files have it in product_id={} with version={}. Apply the change "
-                   "feed up to the files' versions, and run the command again. No image was "
-                   "imported",
-                   kItemNames[item.first], item.second, deletion->second, row.product_id, *version);
+    superseded_product_ids_.insert(row.product_id);
   };
-  if (has_newer_product(min_version)) {
-    RETURN_IF_ERROR(read_input([&](std::span<const ImageRow> rows) {
-      for (const ImageRow& row : rows) {
-        check_row(row, {pb::VERSION_KIND_IMAGE_DELETION, row.image_id});
-        check_row(row, {pb::VERSION_KIND_MERCHANT_DELETION, row.merchant_id});
-      }
-    }));
-  }
-  if (conflict.ok()) deletion_versions_.clear();
-  return conflict;
+  return read_input([&](std::span<const ImageRow> rows) {
+    for (const ImageRow& row : rows) {
+      check_row(row, {pb::VERSION_KIND_IMAGE_DELETION, row.image_id});
+      check_row(row, {pb::VERSION_KIND_MERCHANT_DELETION, row.merchant_id});
+    }
+  });
 }
 
 Status VersionConflicts::check_imported_deletions(const InputReader& read_input) {
@@ -215,6 +209,9 @@ bool VersionConflicts::is_superseded(const SavedImage& image, std::uint64_t row_
 }
 
 void VersionConflicts::update_saved_images(const pb::Write& write) {
+  for (const auto* ids : {&write.upload_images().image_ids(), &write.delete_images().ids()}) {
+    for (const ImageId id : *ids) obsolete_image_ids_.erase(id);
+  }
   if (write.versions().empty() && !write.has_scan_page()) {
     for (const ImageId id : write.delete_images().ids()) saved_images_.erase(id);
   }
@@ -243,12 +240,23 @@ Status VersionConflicts::compact_saved_images(const InputReader& read_input,
     image.row_time_ms = row.uploaded_at_ms;
     image.row_product_id = row.product_id;
   };
-  if (has_newer_product(std::nullopt)) {
+  const std::optional<std::uint64_t> max_unsent_version = find_max_unsent_version();
+  if (max_unsent_version) {
     RETURN_IF_ERROR(
         read_input([&](std::span<const ImageRow> rows) { std::ranges::for_each(rows, add_row); }));
   }
   for (const auto& [id, image] : saved_images_) {
+    const auto imported_version =
+        find_imported_version({pb::VERSION_KIND_IMAGES, image.product_id});
+    const bool is_current = imported_version && client_versions_[image.product_id] == image.version;
+    // With an equal version of its own product, the image has moved to one with a higher version.
+    if (!image.row_time_ms && is_current && image.version <= imported_version &&
+        image.version < max_unsent_version) {
+      obsolete_image_ids_.insert(id);
+    }
     if (!image.row_time_ms || image.row_product_id == image.product_id) continue;
+    if (is_current && image.version < imported_version)
+      superseded_product_ids_.insert(image.row_product_id);
     const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, image.row_product_id});
     if (version && is_superseded(image, *version)) moved_images_[image.row_product_id] = image;
   }
@@ -275,18 +283,23 @@ Status VersionConflicts::check_conflicts(const InputReader& read_input) {
   RETURN_IF_ERROR(check_items());
   RETURN_IF_ERROR(check_moves(read_input));
   RETURN_IF_ERROR(check_imported_deletions(read_input));
-  return check_deletions(read_input);
+  return find_superseded_deletions(read_input);
+}
+
+Status VersionConflicts::find_superseded_writes(const InputReader& read_input) {
+  RETURN_IF_ERROR(compact_saved_images(read_input, 1));
+  return find_superseded_deletions(read_input);
 }
 
 Status VersionConflicts::check_items() const {
   if (!older_changes_.empty()) {
-    const auto& [key, change] = *older_changes_.begin();
+    const auto& [merchant_id, change] = *older_changes_.begin();
     return make_error(StatusCode::kInvalidArgument,
-                      "the lower version would win: a client changed the attributes of {}_id={} "
-                      "with version={}, and the files have version={}. Apply the change feed up to "
+                      "the lower version would win: a client changed the attributes of "
+                      "merchant_id={} with version={}, and the files have version={}. Apply the "
+                      "change feed up to "
                       "the files' versions, and run the command again. No image was imported",
-                      attributes::get_target_name(key.first), key.second, change.version,
-                      change.imported_version);
+                      merchant_id, change.version, change.imported_version);
   }
   if (conflicting_versions_.empty()) return {};
   const auto& [item, version] = *conflicting_versions_.begin();

@@ -1,5 +1,6 @@
 #include "tools/import/version_conflicts.h"
 
+#include <absl/strings/str_replace.h>
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
@@ -30,9 +31,7 @@ TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaught
       {"IMAGE_DELETION", image_deletion, images},
       {"MERCHANT_DELETION", merchant_deletion, images},
       {"MODE", mode, rules},
-      {"RULES", rules, mode},
-      {"IMAGES", images, image_deletion},
-      {"IMAGES", images, merchant_deletion}};
+      {"RULES", rules, mode}};
   const absl::flat_hash_set<MerchantId> kept_merchant_ids;
   for (const auto& [kind, event, other] : cases) {
     SCOPED_TRACE(kind);
@@ -48,6 +47,31 @@ TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaught
     VersionConflicts newer(state, kept_merchant_ids);
     newer.add_write(parse_write(other + " versions: 11"));
     EXPECT_TRUE(newer.check_conflicts(read_input).ok());
+  }
+}
+
+TEST(VersionConflictsTest, HigherVersionOfAProductSupersedesWritesUntilTheFeedHasCaughtUp) {
+  const std::string images =
+      "upload_images { image_ids: 1 product_ids: 1 merchant_ids: 1 replaces_product: true } ";
+  CatalogState state;
+  state.writes.push_back(parse_write("import_versions { ids: 1 versions: 10 }"));
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  for (const std::string& write :
+       {images + "versions: $", std::string("delete_images { ids: 1 } versions: $"),
+        std::string("delete_products { ids: 1 } versions: $"),
+        std::string("delete_merchants { ids: 1 } versions: $"),
+        std::string("change_product_attributes { changes { id: 1 version: $ } }")}) {
+    for (const std::string version : {"9", "10", "11"}) {
+      SCOPED_TRACE(write + version);
+      VersionConflicts conflicts(state, kept_merchant_ids, ImportStep::kStaging);
+      conflicts.add_write(parse_write(absl::StrReplaceAll(write, {{"$", version}})));
+      ASSERT_TRUE(conflicts.check_conflicts(read_input).ok());
+      EXPECT_EQ(conflicts.get_superseded_products().contains(1), version == "9");
+      conflicts.add_write(parse_write(images + "versions: 12"));
+      ASSERT_TRUE(conflicts.check_conflicts(read_input).ok());
+      EXPECT_TRUE(conflicts.get_superseded_products().empty());
+      EXPECT_TRUE(conflicts.get_obsolete_images().empty());
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/version.h"
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/layout.h"
@@ -140,7 +141,7 @@ std::vector<std::string> list_loading_nodes(const ClusterView& view,
 
 bool needs_commit_to_load(const ClusterView& view, const pb::Manifest& manifest, const pb::Job& job,
                           const pb::Partition& output) {
-  if (job.kind() == pb::JOB_KIND_HANDOFF || job.kind() == pb::JOB_KIND_JOIN ||
+  if (manifest::extends_partitions(job) || job.kind() == pb::JOB_KIND_JOIN ||
       !is_refused(view, output)) {
     return false;
   }

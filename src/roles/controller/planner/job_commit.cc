@@ -1,5 +1,6 @@
 #include "roles/controller/planner/job_commit.h"
 
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/partition_joiner.h"
 
@@ -24,8 +25,7 @@ void commit_import(const pb::Job& job, pb::Manifest& manifest) {
   manifest.set_imported_state_fingerprint(plan.state_fingerprint());
   manifest.set_imported_through_position(pending.last_position());
   manifest.set_imported_source_fingerprint(plan.source_fingerprint());
-  manifest.clear_pending_import();
-  manifest.clear_import_preparation();
+  manifest::finish_preparation(manifest);
   // Only the rewrites of a cold partition that stays are still valid.
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& other) {
     return manifest::find_by_id(manifest.cold().partitions(), other.partition_id()) == nullptr;
@@ -88,7 +88,8 @@ void commit_job(std::uint64_t job_id, pb::Manifest& manifest) {
                            [&](const pb::Job& other) { return other.id() == job_id; });
   switch (job.kind()) {
     case pb::JOB_KIND_IMPORT:
-      return commit_import(job, manifest);
+      return manifest::is_append(job) ? manifest::commit_append(job, manifest)
+                                      : commit_import(job, manifest);
     case pb::JOB_KIND_HANDOFF:
       return commit_handoff(job, manifest);
     case pb::JOB_KIND_JOIN:

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
@@ -35,7 +36,7 @@ constexpr std::uint64_t kRowsPerReplayedRow = 8;
 constexpr std::uint64_t kMinReplayRows = 500'000;
 constexpr std::uint64_t kMinPurgedRows = 1000;
 constexpr double kMaxMaskedFraction = 0.2;
-// Later cold segments are merged once they have this fraction of the first one's rows, before
+// The other cold segments are merged once they have this fraction of the base one's rows, before
 // staggering.
 constexpr double kMergeFraction = 0.125;
 // Files of an older format, or behind refresh_position, are rebuilt only while fewer jobs run.
@@ -115,7 +116,7 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
                                  2 * partition.unsplittable_row_count())) {
     return pb::JOB_KIND_SPLIT;
   }
-  const pb::Segment& first = partition.segments(0);
+  const pb::Segment& first = partition.segments(manifest::find_base_segment_index(partition));
   // Evicted rows are still in the snapshot's file and its deltas.
   const std::uint64_t stored_row_count = usage.row_count + first.evicted_row_count();
   if (partition.needs_rebuild() || view.nodes.has_corrupt_object(partition) ||

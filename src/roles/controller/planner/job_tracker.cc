@@ -1,5 +1,6 @@
 #include "roles/controller/planner/job_tracker.h"
 
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/blocked_jobs.h"
@@ -27,9 +28,13 @@ bool is_staged(const pb::Job& job, const pb::Task& task) {
 }
 
 void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
-  for (const Tier tier : {Tier::kCold, Tier::kHot}) {
-    for (const auto& partition : manifest::get_staged_layout(job, tier).partitions()) {
-      *job.add_tasks() = manifest::make_import_task(manifest, job, tier, partition.id());
+  if (manifest::is_append(job)) {
+    for (pb::Task& task : manifest::make_append_tasks(manifest, job))
+      *job.add_tasks() = std::move(task);
+  } else {
+    for (const Tier tier : {Tier::kCold, Tier::kHot}) {
+      for (const auto& partition : manifest::get_staged_layout(job, tier).partitions())
+        *job.add_tasks() = manifest::make_import_task(manifest, job, tier, partition.id());
     }
   }
   // The longest task starts first, so that the others run beside it.
@@ -93,11 +98,15 @@ void stage_output(SwapAdmission& admission, const pb::Manifest& manifest, pb::Jo
                   pb::Task& task) {
   pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, get_tier(task));
   const pb::Partition& output = task.result().partitions(0);
-  if (job.kind() == pb::JOB_KIND_IMPORT) {
+  if (manifest::stages_layouts(job)) {
     stage_import_output(task, staged);
-  } else if (job.kind() == pb::JOB_KIND_HANDOFF) {
+  } else if (manifest::extends_partitions(job)) {
     const auto& committed = *manifest::find_by_id(manifest.cold().partitions(), output.id());
     if (!admission.admit_handoff(committed, output)) return;
+    if (manifest::is_append(job)) {
+      *staged.add_partitions() = manifest::prepend_segments(committed, output);
+      return;
+    }
     pb::Partition& partition = *staged.add_partitions() = committed;
     manifest::erase_matching(*partition.mutable_segments(), [&](const pb::Segment& segment) {
       return segment.through_position() > task.after_position();
@@ -118,7 +127,7 @@ void discard_corrupt_output(const ClusterView& view, const pb::Manifest& manifes
       })) {
     return;
   }
-  if (job.kind() == pb::JOB_KIND_IMPORT) {
+  if (manifest::stages_layouts(job)) {
     unstage_import_output(task, staged);
   } else {
     manifest::erase_matching(*staged.mutable_partitions(),
@@ -171,7 +180,7 @@ bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Manifest&
       is_available |= is_ready;
       // Such a replica gets the space when the commit retires what the job replaces.
       const bool is_blocked =
-          job.kind() != pb::JOB_KIND_HANDOFF && view.nodes.lacks_space_for(name, output);
+          !manifest::extends_partitions(job) && view.nodes.lacks_space_for(name, output);
       is_any_replica_loading |= !is_ready && !is_blocked && view.nodes.is_responsive(name);
     }
     if (!is_available && !needs_commit_to_load(view, manifest, job, output)) {

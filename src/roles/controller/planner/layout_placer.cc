@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/manifest/append.h"
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/host_balance.h"
 #include "roles/controller/planner/replica_graph.h"
@@ -51,7 +52,7 @@ using Replica = std::pair<PartitionId, std::string_view>;
 std::set<Replica> list_stalled_replicas(const ClusterView& view, const pb::Manifest& manifest) {
   std::set<Replica> replicas;
   for (const pb::Job& job : manifest.jobs()) {
-    if (job.kind() == pb::JOB_KIND_IMPORT) continue;
+    if (manifest::stages_layouts(job)) continue;
     const PartitionId source_id = manifest::get_source_partition_id(job);
     for (const pb::Partition* staged : manifest::list_staged_partitions(job)) {
       for (const std::string& name : staged->replicas()) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/manifest/append.h"
 #include "roles/controller/planner/layout_placer.h"
 
 namespace kestrel::planner {
@@ -49,7 +50,7 @@ void update_placement(const ClusterView& view, pb::Manifest& manifest) {
     place_layout(view, manifest, tier, nullptr, pools);
     for (pb::Job& job : *manifest.mutable_jobs()) {
       if (manifest::get_staged_layout(job, tier).partitions().empty()) continue;
-      if (job.kind() == pb::JOB_KIND_IMPORT) {
+      if (manifest::stages_layouts(job)) {
         place_layout(view, manifest, tier, &job, pools);
       } else {
         copy_replicas_to_staged(manifest::get_layout(manifest, tier),

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "cluster/manifest/append.h"
 #include "index/common/row_costs.h"
 
 namespace kestrel::planner {
@@ -111,6 +112,7 @@ ResourcePools::ResourcePools(const ClusterView& view, const pb::Manifest& manife
   for (const auto& [pool, byte_count] : free_bytes) pool->capacity_bytes += byte_count;
 
   const pb::Job* import_job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
+  if (import_job != nullptr && !manifest::stages_layouts(*import_job)) import_job = nullptr;
   for (const Tier tier : kTiers) {
     add_layout(tier, manifest::get_layout(manifest, tier),
                measure_partitions(view, manifest, tier));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/manifest/append.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/time_bounds.h"
 
@@ -46,8 +47,9 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
 
   const pb::PendingImport& pending = manifest.pending_import();
   const TierOutcome pending_outcome{RangeStatus::kMissing, Failure::kImportPending};
-  // The reserved positions hold nothing but the import, and lie in either tier.
-  if (pending.id() != 0) {
+  // The reserved positions hold nothing but the import, and lie in either tier. The rows of an
+  // appending import belong to the catalog only from its commit on.
+  if (pending.id() != 0 && !pending.is_append()) {
     const bool is_cold_requested = outcomes[kCold].status != RangeStatus::kNotRequested;
     add_range(kCold, std::min(manifest.watermark(), pending.last_position()),
               pending.first_time_ms(), pending.last_time_ms(),
@@ -65,6 +67,11 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
                                           : earlier.last_time_ms();
   add_range(kCold, std::min(earlier_position, manifest.watermark()), earlier.first_time_ms(),
             earlier_cold_time_ms, outcomes[kCold]);
+  // Likewise for appended images, which have the lowest positions.
+  if (manifest.last_appended_time_ms() > manifest.watermark_time_ms()) {
+    add_range(kCold, manifest::get_last_appended_position(manifest), manifest.first_time_ms(),
+              manifest.last_appended_time_ms(), outcomes[kCold]);
+  }
   add_range(kCold, manifest.watermark(), manifest.first_time_ms(), manifest.watermark_time_ms(),
             outcomes[kCold]);
   add_range(kHot, earlier_position, earlier_cold_time_ms, earlier.last_time_ms(), outcomes[kHot]);

@@ -42,6 +42,11 @@ pb::AppendResponse make_stale_acceptance(LogPosition position) {
   return response;
 }
 
+// Of a pb::Manifest or a pb::ImportPreparation.
+std::optional<std::uint64_t> find_snapshot_version(const auto& message) {
+  return message.has_snapshot_version() ? std::optional(message.snapshot_version()) : std::nullopt;
+}
+
 pb::AppendResponse make_import_version_rejection() {
   return make_rejection(
       pb::APPEND_OUTCOME_IMPORT_PENDING,
@@ -247,7 +252,8 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
 }
 
 pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeMs time_ms) {
-  const Result<std::vector<std::uint32_t>> stale_indexes = versions_.find_stale_items(write);
+  const Result<std::vector<std::uint32_t>> stale_indexes =
+      versions_.find_stale_items(write, find_snapshot_version(*state_.manifest));
   if (const Status& status = stale_indexes.status(); !status.ok()) {
     return make_rejection(absl::IsResourceExhausted(status) ? pb::APPEND_OUTCOME_NO_SPACE
                                                             : pb::APPEND_OUTCOME_INVALID,
@@ -259,8 +265,10 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
   const std::vector<std::uint32_t> superseded = versions_.find_superseded_parts(write);
   record::remove_superseded_parts(superseded, write);
   // Such an item is stale if the import commits, and must apply if it does not.
-  if (staged_versions_ && checks_import_conflicts() &&
-      staged_versions_->has_higher_version(write)) {
+  if ((staged_versions_ && checks_import_conflicts() &&
+       staged_versions_->has_higher_version(write)) ||
+      std::ranges::min(write.versions()) <=
+          find_snapshot_version(state_.manifest->import_preparation())) {
     return make_import_version_rejection();
   }
   if (write.has_upload_images()) {
@@ -299,8 +307,10 @@ std::optional<std::uint64_t> LogStateMachine::find_attribute_version(const pb::W
 
 pb::AppendResponse LogStateMachine::apply_attribute_changes(pb::Write write, TimeMs time_ms) {
   const pb::AttributeChanges& changes = *record::find_attribute_changes(write);
-  const std::vector<std::uint32_t> stale_indexes = find_stale_changes(
-      changes, [&](std::uint64_t id) { return find_attribute_version(write, id); });
+  const std::vector<std::uint32_t> stale_indexes =
+      find_stale_changes(changes, [&](std::uint64_t id) {
+        return std::max(find_attribute_version(write, id), find_snapshot_version(*state_.manifest));
+      });
   if (std::ssize(stale_indexes) == changes.changes_size())
     return make_stale_acceptance(state_.position);
   if (auto rejection = check_stale_tags(write, stale_indexes)) return *rejection;
@@ -308,6 +318,8 @@ pb::AppendResponse LogStateMachine::apply_attribute_changes(pb::Write write, Tim
   // Such a change is stale if the import commits, and must apply if it does not.
   const auto precedes_import = [&](const pb::AttributeChange& change) {
     if (!change.has_version()) return false;
+    if (change.version() <= find_snapshot_version(state_.manifest->import_preparation()))
+      return true;
     if (write.has_change_product_attributes())
       return staged_versions_ &&
              change.version() <= staged_versions_->find_product_version(change.id());

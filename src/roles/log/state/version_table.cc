@@ -71,12 +71,16 @@ std::vector<VersionTable::Entry> VersionTable::make_imported_entries(
     const Entry entry{list.ids(index), list.versions(index),
                       static_cast<std::uint16_t>(list.kind()),
                       static_cast<std::uint16_t>(get_hour() - list.ages_hours(index))};
-    if (list.ages_hours(index) < kRetentionHours && !find_entry(entry)) entries.push_back(entry);
+    if (list.ages_hours(index) >= kRetentionHours) continue;
+    const std::optional<Entry> stored = find_entry(entry);
+    if (!stored || (list.replaces_lower_versions() && stored->version < entry.version))
+      entries.push_back(entry);
   }
   return entries;
 }
 
-Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Write& write) const {
+Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(
+    const pb::Write& write, std::optional<std::uint64_t> snapshot_version) const {
   std::vector<std::uint32_t> stale_indexes;
   if (write.versions().empty()) return stale_indexes;
   const std::vector<Entry> entries = make_entries(write);
@@ -96,6 +100,10 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
   };
   for (std::uint32_t index = 0; const Entry& entry : entries) {
     const std::uint64_t version = entry.version;
+    if (version <= snapshot_version) {
+      stale_indexes.push_back(index++);
+      continue;
+    }
     const auto [item, is_first] = versions_by_id.try_emplace(std::uint64_t{entry.id});
     if (is_first) {
       item->second = find_version(entry);

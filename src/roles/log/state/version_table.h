@@ -50,8 +50,9 @@ class VersionTable {
   // that of an earlier item, and of the images that a higher version has saved. Returns
   // kInvalidArgument if the versions do not match the items, and kResourceExhausted if the others
   // do not fit or may precede an overflowed removal. The last sixteenth of the table takes no
-  // uploads.
-  Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
+  // uploads. Every item counts as having at least `snapshot_version`.
+  Result<std::vector<std::uint32_t>> find_stale_items(
+      const pb::Write& write, std::optional<std::uint64_t> snapshot_version = std::nullopt) const;
   // Returns the argument of record::remove_superseded_parts.
   std::vector<std::uint32_t> find_superseded_parts(const pb::Write& write) const;
   // Whether `write` deletes an image or merchant with a version below that of a product whose
@@ -109,7 +110,7 @@ class VersionTable {
 
   // Returns one entry for each version of `write`, or none if they do not match its items.
   std::vector<Entry> make_entries(const pb::Write& write) const;
-  // Returns the unexpired entries of `list` whose item has no stored version.
+  // Returns the unexpired entries of `list` that the table would store.
   std::vector<Entry> make_imported_entries(const pb::VersionList& list) const;
   // Returns the entries that supersede a part of a replacement, each with the index of that part.
   static std::vector<std::pair<Entry, std::uint32_t>> make_part_entries(const pb::Write& write);

@@ -5,6 +5,10 @@
 
 namespace kestrel::import_file {
 
+// Imported versions expire together after 7 days. The log refuses versioned uploads from 41.25
+// million on, so this leaves room for a day of a change feed's 5 million.
+inline constexpr std::size_t kMaxImportedVersionCount = 36'000'000;
+
 struct FileSourceOptions {
   std::vector<std::string> json_lines_paths;
   // csv_paths[i] describes the rows of vector_paths[i].
@@ -21,6 +25,7 @@ struct FileSourceOptions {
   std::vector<std::string> merchant_attribute_paths = {};
   // The cluster's, with the declarations and tags of an export.
   attributes::SharedSchema schema = std::make_shared<attributes::Schema>();
+  std::size_t max_version_count = kMaxImportedVersionCount;
 };
 
 // Reads only the start and the end of each file of rows. An import reads its input twice, so a pipe

@@ -339,5 +339,23 @@ TEST_F(FileSourceTest, ChangedStateFileIsAnError) {
   }
 }
 
+TEST_F(FileSourceTest, VersionsBeyondTheLimitAreRefusedBeforeTheirEnd) {
+  const auto open_versions = [&](int item_count, int line_count, std::string_view last_line) {
+    std::string lines;
+    for (int index = 0; index < line_count; ++index) {
+      lines += fmt::format(R"({{"type": "images", "id": {}, "version": {}}})"
+                           "\n",
+                           index % item_count, index);
+    }
+    FileSourceOptions options;
+    options.version_paths = {write_input("versions.jsonl", lines.append(last_line))};
+    options.max_version_count = 100;
+    return open_file_source(options).status();
+  };
+  EXPECT_OK(open_versions(100, 1000, ""));
+  EXPECT_THAT(get_message(open_versions(101, 101, "")), HasSubstr("--snapshot-version"));
+  EXPECT_THAT(get_message(open_versions(200, 200, "invalid")), HasSubstr("--snapshot-version"));
+}
+
 }  // namespace
 }  // namespace kestrel::import_file

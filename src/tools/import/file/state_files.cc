@@ -180,41 +180,71 @@ struct VersionLine {
   std::uint64_t version = 0;
 };
 
-// Keeps the highest version of each item, and returns the item count.
-Result<std::size_t> read_versions(const std::vector<InputPath>& paths,
-                                  std::vector<pb::Write>& writes) {
-  std::deque<VersionLine> lines;
-  for (const InputPath& path : paths) {
-    RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& object) {
-      VersionLine& line = lines.emplace_back();
-      const auto read_kind = [&](const http::JsonValue& value) {
-        line.kind = static_cast<pb::VersionKind>(value.read_choice(kVersionKindNames));
-      };
-      object.read_object({
-          {"type", http::kRequired, read_kind},
-          {"id", http::kRequired, [&](auto& value) { line.id = value.read_id(); }},
-          {"version", http::kRequired, [&](auto& value) { line.version = value.read_uint64(); }},
-          {"age_hours", http::kOptional,
-           [&](auto& value) { line.age_hours = value.read_integer(0, UINT32_MAX); }},
-      });
-    }));
-  }
+constexpr auto kVersionTypeNames = [] {
+  std::array<std::string_view, kVersionKindNames.size() + 1> names;
+  *std::ranges::copy(kVersionKindNames, names.begin()).out = kSnapshotVersionName;
+  return names;
+}();
+
+// Sorts the lines, and keeps the highest version of each item.
+void remove_lower_versions(std::deque<VersionLine>& lines) {
   std::ranges::sort(lines, {}, [](const VersionLine& line) {
     return std::tuple(line.kind, line.id, ~line.version, line.age_hours);
   });
-  std::size_t item_count = 0;
+  const auto is_same_item = [](const VersionLine& left, const VersionLine& right) {
+    return left.kind == right.kind && left.id == right.id;
+  };
+  lines.erase(std::unique(lines.begin(), lines.end(), is_same_item), lines.end());
+}
+
+std::string describe_version_limit(std::size_t max_count) {
+  return fmt::format(
+      "--versions has more than {} items, which would leave the log's version table no room for "
+      "later writes. If all events share one sequence, pass --snapshot-version instead. Otherwise "
+      "list only the items whose events the change feed may still deliver",
+      max_count);
+}
+
+// Returns the item count. Stops reading soon after it has more than `max_count`.
+Result<std::size_t> read_versions(const std::vector<InputPath>& paths, std::size_t max_count,
+                                  bulk_import::CatalogState& state) {
+  std::deque<VersionLine> lines;
+  const auto read_line = [&](const http::JsonValue& object) {
+    VersionLine line;
+    std::size_t type = 0;
+    object.read_object({
+        {"type", http::kRequired,
+         [&](auto& value) { type = value.read_choice(kVersionTypeNames); }},
+        {"id", http::kRequired, [&](auto& value) { line.id = value.read_id(); }},
+        {"version", http::kRequired, [&](auto& value) { line.version = value.read_uint64(); }},
+        {"age_hours", http::kOptional,
+         [&](auto& value) { line.age_hours = value.read_integer(0, UINT32_MAX); }},
+    });
+    if (type == kVersionKindNames.size()) {
+      state.snapshot_version = std::max(state.snapshot_version.value_or(0), line.version);
+      return;
+    }
+    line.kind = static_cast<pb::VersionKind>(type);
+    lines.push_back(line);
+    if (lines.size() - lines.size() / 5 <= max_count) return;
+    remove_lower_versions(lines);
+    if (lines.size() > max_count) object.report_error(describe_version_limit(max_count));
+  };
+  for (const InputPath& path : paths) RETURN_IF_ERROR(visit_lines(path, read_line));
+  remove_lower_versions(lines);
+  if (lines.size() > max_count)
+    return absl::InvalidArgumentError(describe_version_limit(max_count));
+  const std::size_t item_count = lines.size();
   for (pb::VersionList* list = nullptr; !lines.empty(); lines.pop_front()) {
     const VersionLine& line = lines.front();
     const bool is_same_kind = list != nullptr && list->kind() == line.kind;
-    if (is_same_kind && *list->ids().rbegin() == line.id) continue;
     if (!is_same_kind || list->ids_size() == kMaxItemsPerWrite) {
-      list = writes.emplace_back().mutable_import_versions();
+      list = state.writes.emplace_back().mutable_import_versions();
       list->set_kind(line.kind);
     }
     list->add_ids(line.id);
     list->add_versions(line.version);
     list->add_ages_hours(line.age_hours);
-    ++item_count;
   }
   return item_count;
 }
@@ -253,7 +283,8 @@ Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
   ASSIGN_OR_RETURN(const auto product_count, read_delistings(files.delistings, state.writes));
   ASSIGN_OR_RETURN(const auto merchant_count,
                    read_rules(files.rules, unknown_fields, state.writes));
-  ASSIGN_OR_RETURN(const auto version_count, read_versions(files.versions, state.writes));
+  ASSIGN_OR_RETURN(const auto version_count,
+                   read_versions(files.versions, options.max_version_count, state));
   if (version_count > 0) fmt::print("Read {} versions.\n", version_count);
   std::uint64_t checksum = 0;
   for (const pb::Write& write : state.writes) {

@@ -11,6 +11,8 @@ namespace kestrel::import_file {
 // By pb::VersionKind.
 inline constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kVersionKindNames = {
     "images", "listing", "rules", "image_deletion", "merchant_deletion", "mode", "overflow"};
+// The type of the line that holds pb::Manifest.snapshot_version.
+inline constexpr std::string_view kSnapshotVersionName = "snapshot";
 
 struct StateFiles {
   std::vector<InputPath> delistings;
