@@ -1,6 +1,7 @@
 // Rows with their attribute values, and changes of those values.
 #pragma once
 
+#include <memory_resource>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +14,11 @@ namespace kestrel {
 // The values that the attribute_id of some rows refer to. Const methods are thread-safe.
 class AttributeTable {
  public:
+  AttributeTable() = default;
+  // `memory` must outlive the table. A copy uses the default resource.
+  explicit AttributeTable(std::pmr::memory_resource* memory) : words_(memory), ends_(memory) {}
+  std::pmr::memory_resource* get_memory() const { return words_.get_allocator().resource(); }
+
   // Returns the ID of the values: 0 for none, and the last ID again if that has the same.
   // `values` must not borrow from this table.
   std::uint32_t add_values(AttributeSpan values);
@@ -38,8 +44,8 @@ class AttributeTable {
   bool operator==(const AttributeTable&) const = default;
 
  private:
-  std::vector<AttributeWord> words_;
-  std::vector<std::size_t> ends_;
+  std::pmr::vector<AttributeWord> words_;
+  std::pmr::vector<std::size_t> ends_;
 };
 
 struct RowBatch {

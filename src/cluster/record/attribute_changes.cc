@@ -22,7 +22,7 @@ void AttributeChangeSet::add_change(ProductId product_id, LogPosition position,
 
 void AttributeChangeSet::apply_to_rows(std::span<ImageRow> rows, AttributeTable& attributes) const {
   if (word_count_ == 0 && attributes.get_size() == 0) return;
-  AttributeTable result;
+  AttributeTable result(attributes.get_memory());
   AttributeValues change;
   for (ImageRow& row : rows) {
     change.clear();

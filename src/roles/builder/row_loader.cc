@@ -18,6 +18,31 @@ namespace {
 // Bounds the memory of a replay, however long the log is.
 constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
 constexpr std::uint64_t kMaxReservedRowCount = 1 << 28;
+// The size of attributes depends on the values, so the controller's row limits cannot count it.
+// They leave 3% of the budget, and a replay holds at most six arrays of this share.
+constexpr std::uint64_t kAttributeMemoryDivisor = 256;
+
+// Allocates up to a size on the heap, and larger arrays in scratch files.
+class SpillingMemory final : public std::pmr::memory_resource {
+ public:
+  SpillingMemory(Path directory, std::size_t max_heap_bytes)
+      : files_(std::move(directory)), max_heap_bytes_(max_heap_bytes) {}
+
+ private:
+  std::pmr::memory_resource& select_resource(std::size_t byte_count) {
+    return byte_count > max_heap_bytes_ ? files_ : *std::pmr::new_delete_resource();
+  }
+  void* do_allocate(std::size_t byte_count, std::size_t alignment) override {
+    return select_resource(byte_count).allocate(byte_count, alignment);
+  }
+  void do_deallocate(void* address, std::size_t byte_count, std::size_t alignment) override {
+    select_resource(byte_count).deallocate(address, byte_count, alignment);
+  }
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  simd::ScratchSpace files_;
+  const std::size_t max_heap_bytes_;
+};
 
 // A Bloom filter of the image, product and merchant IDs of some rows. It passes under 2% of other
 // IDs, so a replay costs little more than one memory access for each.
@@ -155,7 +180,11 @@ Result<LoadedRows> load_rows(const TaskContext& context, const RowFilter& filter
                                           *context.state.manifest, context.task.build())));
   ASSIGN_OR_RETURN(const RowLimit limit, find_row_limit(context, scratch.uses_files()));
   const std::uint64_t max_row_count = limit.get_max_row_count();
-  LoadedRows loaded{std::pmr::vector<ImageRow>(&scratch)};
+  RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
+  const auto attribute_memory = std::make_shared<SpillingMemory>(
+      context.temporary_directory, context.memory_budget_bytes / kAttributeMemoryDivisor);
+  LoadedRows loaded{std::pmr::vector<ImageRow>(&scratch), attribute_memory,
+                    AttributeTable(attribute_memory.get())};
   std::pmr::vector<ImageRow>& rows = loaded.rows;
   // The margin bounds how often deleted rows are removed from a nearly full buffer.
   const std::uint64_t capacity = max_row_count + max_row_count / 16 + 1;
