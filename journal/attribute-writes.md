@@ -86,3 +86,8 @@ Found by reading, and reproduced in the state machine for both targets. `--as-up
 sends their versions. A change with a lower version in between kept its value, and the imported version then made the newer event stale for good.
 The log already rejected such a write after a replacement, but its window held no versions of attribute changes. It now does, at up to 11 bytes
 per change, so the import reads the log again and refuses. Test: `VersionIsRejectedAfterAnUncheckedOlderChangeOfAttributes`.
+
+## Tags of a stale change
+
+They counted toward an attribute's 256. The log could renumber the other changes' tags itself, but its records would then depend on values, which an
+erasure overwrites. It instead returns the write with the stale indexes, and the gateway sends it again without their values. That costs one more append, only for a write with a new tag.

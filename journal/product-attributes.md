@@ -98,5 +98,3 @@ With its default thread pool, Qdrant spent about 800 us more on every search, so
 
 - A bitmap of passing slots for `cells::SlotFilter`, so that a filter that excludes the query's region skips those cells.
 - A sorted list of runs for narrow ranges. It costs 4 B per product and integer, and needs an overlay for changes.
-- `keep_unchanged` is not built. Indexes store quantized vectors, so an exact comparison needs a checksum for each row, and the log needs a
-  replacement record that spares images.

@@ -1,0 +1,42 @@
+"""Writes batches of import fields as pairs of a .npy file and a CSV file."""
+
+from collections.abc import Iterable, Iterator
+from itertools import chain, groupby
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from pyarrow import csv
+
+from kestrel_search.encoding import DIMENSION
+
+FILE_ROW_COUNT = 1_000_000  # A pair ends with the batch that reaches it.
+
+Batch = dict[str, Any]  # An Arrow array for each field, and a numpy matrix for the vector.
+
+
+def write_pairs(batches: Iterable[Batch], directory: Path) -> int:
+    """Return the number of pairs. A new one also starts where the fields change."""
+    pair_count = 0
+    for _, group in groupby(batches, lambda batch: (list(batch), batch["vector"].dtype)):
+        for first_batch in group:
+            _write_pair(first_batch, group, directory / f"part-{pair_count:06}")  # noqa: B031
+            pair_count += 1
+    return pair_count
+
+
+def _write_pair(first_batch: Batch, batches: Iterator[Batch], stem: Path) -> None:
+    header = np.lib.format.header_data_from_array_1_0(first_batch["vector"])
+    row_count = 0
+    with stem.with_suffix(".npy").open("wb") as matrix, stem.with_suffix(".csv").open("wb") as rows:
+        np.lib.format.write_array_header_1_0(matrix, header)
+        for batch in chain([first_batch], batches):
+            table = pa.table({name: batch[name] for name in batch if name != "vector"})
+            csv.write_csv(table, rows, csv.WriteOptions(include_header=row_count == 0))
+            matrix.write(batch["vector"].data)
+            row_count += len(table)
+            if row_count >= FILE_ROW_COUNT:
+                break
+        matrix.seek(0)  # The header's size does not depend on the row count.
+        np.lib.format.write_array_header_1_0(matrix, header | {"shape": (row_count, DIMENSION)})
