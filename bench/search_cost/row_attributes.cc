@@ -80,11 +80,14 @@ Result<RowAttributes> RowAttributes::create(const index::SegmentIndex& index, bo
   }
   auto store = std::make_unique<columns::AttributeStore>(ids.size());
   RETURN_IF_ERROR(columns::load_store(columns::encode_store(built, 0), *store));
+  const auto start_time = Clock::now();
   if (is_cold) {
     cold::summarize_attributes(static_cast<const cold::ColdSegment&>(index), *store);
   } else {
     hot::summarize_attributes(static_cast<const hot::HotIndex&>(index), UINT64_MAX, *store);
   }
+  fmt::print("{{\"summary_seconds\": {:.2f}}}\n",
+             std::chrono::duration<double>(Clock::now() - start_time).count());
   const absl::flat_hash_set<ProductId> distinct_ids(ids.begin(), ids.end());
   return RowAttributes{std::move(store), std::move(region_centers), distinct_ids.size()};
 }

@@ -182,7 +182,7 @@ void check_hot_filter(const hot::HotIndex& index, const columns::AttributeStore&
     const std::uint32_t node = data.rows.read_field(row, hot::kNodeIndex);
     if (std::ranges::binary_search(changed, node)) continue;
     std::vector<std::uint32_t> admitted = {node};
-    filter->filter_nodes(admitted);
+    filter->filter_nodes(admitted, data.get_bottom_layer().nodes.size());
     ASSERT_EQ(admitted.size(), 1) << "row=" << row;
     ASSERT_TRUE(std::ranges::binary_search(listed, node) ||
                 std::ranges::binary_search(mixed_rows, row))

@@ -25,8 +25,8 @@ void cover_hot_rows(const IndexData& data, std::uint32_t end, columns::Attribute
 // A node with more copies of one vector is mixed, so that no write compares all their values again.
 constexpr std::size_t kMaxComparedCopyCount = 32;
 
-// Appends the rows of a vector, among about `max_count` of the newest. Returns their number.
-std::size_t append_vector_rows(const IndexData& data, VectorId id, std::size_t max_count,
+// Appends the rows of a vector, and returns the number of rows that it has read.
+std::size_t append_vector_rows(const IndexData& data, VectorId id,
                                std::vector<std::uint32_t>& rows) {
   const VectorRows vector_rows = data.get_vector_rows(id);
   if (vector_rows.has_copies == 0) {
@@ -36,7 +36,8 @@ std::size_t append_vector_rows(const IndexData& data, VectorId id, std::size_t m
   std::size_t count = 0;
   data.rows_by_vector.visit_candidates(hash_vector(data.get_code(id)), [&](std::uint32_t row) {
     if (!data.is_removed(row) && get_vector_id(data.rows.read_row(row)) == id) rows.push_back(row);
-    return ++count < max_count;
+    ++count;
+    return true;
   });
   return count;
 }
@@ -52,24 +53,32 @@ class HotSummaryWriter {
     const std::uint32_t run =
         row_index < store_.get_row_count() ? store_.get_runs().find_run(row_index) : UINT32_MAX;
     if (std::exchange(previous_, {node, run}) == std::pair(node, run)) return;
-    // The runs of a mixed node's other rows are stored already.
-    const bool was_mixed = store_.get_summary().get_mixed_plane().load_bit(node);
-    const std::size_t member_count =
+    const std::uint32_t member_count =
         data_.is_group(node) ? data_.get_group(node).get_scales().size() : 1;
+    bool has_copies = false;
+    for (std::uint32_t member = 0; member < member_count; ++member)
+      has_copies |= data_.get_vector_rows({node, member}).has_copies != 0;
+    // Such a node stays mixed, and the runs of its other rows are stored already.
+    if (has_copies && store_.get_summary().get_mixed_plane().load_bit(node))
+      return store_.summarize_node(node, {&row_index, 1}, /*is_mixed=*/true, position_);
     rows_.clear();
     bool has_many_copies = false;
-    for (std::uint32_t member = 0; member < member_count && !(was_mixed && has_many_copies);
-         ++member) {
-      has_many_copies |=
-          append_vector_rows(data_, {node, member}, was_mixed ? kMaxComparedCopyCount : SIZE_MAX,
-                             rows_) >= kMaxComparedCopyCount;
-    }
-    if (was_mixed && has_many_copies) {
-      rows_.assign(1, row_index);
-    } else {
-      std::erase_if(rows_, [&](auto row) { return data_.states.is_masked(row, position_); });
-    }
+    for (std::uint32_t member = 0; member < member_count; ++member)
+      has_many_copies |= append_vector_rows(data_, {node, member}, rows_) > kMaxComparedCopyCount;
+    std::erase_if(rows_, [&](std::uint32_t row) { return data_.states.is_masked(row, position_); });
     store_.summarize_node(node, rows_, has_many_copies, position_);
+  }
+
+  // Prefetches for the later rows below `end`, if rows are summarized in order.
+  void prefetch_rows(std::uint32_t row_index, std::uint32_t end) const {
+    constexpr std::uint32_t kDistance = 32;
+    if (row_index + 2 * kDistance >= end) return;
+    const auto& nodes = data_.get_bottom_layer().nodes;
+    const auto get_node = [&](std::uint32_t row) { return data_.rows.read_field(row, kNodeIndex); };
+    __builtin_prefetch(&nodes[get_node(row_index + 2 * kDistance)]);
+    if (data_.is_removed(row_index + kDistance)) return;
+    const std::uint32_t node = get_node(row_index + kDistance);
+    if (data_.is_group(node)) data_.groups.prefetch_owner_words(nodes[node].payload);
   }
 
  private:
@@ -138,7 +147,9 @@ void summarize_attributes(const HotIndex& index, LogPosition position,
     summary.reserve_nodes(data.get_bottom_layer().nodes.size());
     HotSummaryWriter writer(data, position, store);
     for (std::uint32_t row = summary.get_row_count(); row < end; ++row) {
-      if (!data.is_removed(row)) writer.summarize_row(row);
+      if (data.is_removed(row)) continue;
+      writer.prefetch_rows(row, end);
+      writer.summarize_row(row);
     }
   }
   summary.publish_rows(end);

@@ -27,24 +27,38 @@ Plane Column::create_plane(std::size_t index) {
   return get_plane(index);
 }
 
-void Column::store_value(std::uint32_t run_index, AttributeSpan words) {
-  std::array<std::uint64_t, kMaxPlaneCount / 64> bits{};  // By plane.
-  std::size_t plane_count = plane_count_;
+Column::PlaneBits Column::encode_value(AttributeSpan words) const {
+  PlaneBits bits{};
   for (const AttributeWord& word : words) {
     const std::uint64_t is_negative = word.bits >> 31;
     const std::uint64_t magnitude = is_negative != 0 ? ~word.bits : word.bits;
-    const std::size_t index = word.word_index / 2;
-    bits[index] |= kind_ == AttributeKind::kTags
-                       ? std::uint64_t{word.bits} << (word.word_index % 2 * kTagsPerWord)
-                       : 1 | is_negative << kIsNegativePlane | magnitude << kFirstMagnitudePlane;
-    plane_count = std::max<std::size_t>(plane_count, index * 64 + std::bit_width(bits[index]));
+    bits[word.word_index / 2] |=
+        kind_ == AttributeKind::kTags
+            ? std::uint64_t{word.bits} << (word.word_index % 2 * kTagsPerWord)
+            : 1 | is_negative << kIsNegativePlane | magnitude << kFirstMagnitudePlane;
   }
-  for (std::size_t index = 0; index < plane_count; ++index) {
-    const bool bit = (bits[index / 64] >> index % 64 & 1) != 0;
-    Plane plane = get_plane(index);
-    if (plane.words == nullptr && bit) plane = create_plane(index);
-    if (plane.words != nullptr) plane.store_bit(run_index, bit);
+  return bits;
+}
+
+void Column::add_value(std::uint32_t run_index, AttributeSpan words) {
+  const PlaneBits bits = encode_value(words);
+  for (std::size_t word = 0; word < bits.size(); ++word) {
+    for (std::uint64_t rest = bits[word]; rest != 0; rest &= rest - 1) {
+      const std::size_t index = word * 64 + std::countr_zero(rest);
+      const Plane plane = get_plane(index);
+      (plane.words != nullptr ? plane : create_plane(index)).store_bit(run_index, true);
+    }
   }
+}
+
+void Column::store_value(std::uint32_t run_index, AttributeSpan words) {
+  const PlaneBits bits = encode_value(words);
+  for (std::size_t index = 0, count = plane_count_; index < count; ++index) {
+    const Plane plane = get_plane(index);
+    if (plane.words != nullptr && (bits[index / 64] >> index % 64 & 1) == 0)
+      plane.store_bit(run_index, false);
+  }
+  add_value(run_index, words);
 }
 
 void Column::append_value(std::uint32_t run_index, std::uint8_t attribute,

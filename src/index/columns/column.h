@@ -33,6 +33,8 @@ class Column {
 
   // `words` are those of this attribute, and empty to unset it.
   void store_value(std::uint32_t run_index, AttributeSpan words);
+  // A faster store_value, for a run whose value is unset or equal.
+  void add_value(std::uint32_t run_index, AttributeSpan words);
   // Returns the plane, and allocates it if necessary. Requires index < get_max_plane_count.
   Plane create_plane(std::size_t index);
 
@@ -48,6 +50,9 @@ class Column {
   void release_runs(std::uint32_t first_run) const;
 
  private:
+  using PlaneBits = std::array<std::uint64_t, kMaxPlaneCount / 64>;
+
+  PlaneBits encode_value(AttributeSpan words) const;
   bool shares_lines(std::size_t index) const {
     return kind_ == AttributeKind::kInteger && index >= kFirstMagnitudePlane;
   }

@@ -14,7 +14,9 @@ namespace kestrel::columns {
 
 class MixedRuns {
  public:
-  explicit MixedRuns(std::uint32_t max_run_count) : values_(max_run_count), runs_(max_run_count) {}
+  explicit MixedRuns(std::uint32_t max_run_count) : values_(max_run_count), runs_(max_run_count) {
+    values_.publish_rows(0);
+  }
 
   void store_run(std::uint32_t run_index, AttributeSpan values);
   // Reuses the entries of the runs below `first_run`, which never falls.

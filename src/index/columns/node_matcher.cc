@@ -54,6 +54,32 @@ void NodeMatcher::filter_nodes(std::vector<std::uint32_t>& node_indexes) const {
   });
 }
 
+void NodeMatcher::test_words(std::size_t first, std::span<std::uint64_t> masks) const {
+  std::ranges::fill(masks, UINT64_MAX);
+  for (const KeyTest& test : key_tests_)
+    simd::filter_keys(test.keys + first * kRunsPerWord, test.range, masks);
+  for (std::size_t index = 0; !flags_.is_empty() && index < masks.size(); ++index) {
+    if (masks[index] != 0) masks[index] &= flags_.test_word(first + index);
+  }
+  for (const KeyTest& test : key_tests_) {
+    for (std::size_t index = 0; !test.listed_keys.empty() && index < masks.size(); ++index) {
+      for (std::uint64_t rest = masks[index]; rest != 0; rest &= rest - 1) {
+        const int slot = std::countr_zero(rest);
+        if (!test.accepts_key(test.keys[(first + index) * kRunsPerWord + slot]))
+          masks[index] ^= std::uint64_t{1} << slot;
+      }
+    }
+  }
+}
+
+std::vector<std::uint64_t> NodeMatcher::make_bitmap(std::uint32_t node_count) const {
+  std::vector<std::uint64_t> words(count_words(node_count));
+  test_words(0, words);
+  for (std::size_t index = 0; index < words.size(); ++index)
+    words[index] |= mixed_.load_word(index);
+  return words;
+}
+
 void NodeMatcher::append_nodes(std::uint32_t begin, std::uint32_t end,
                                std::vector<std::uint32_t>& node_indexes) const {
   constexpr std::size_t kBatchWordCount = 256;
@@ -61,21 +87,7 @@ void NodeMatcher::append_nodes(std::uint32_t begin, std::uint32_t end,
   const std::size_t end_word = count_words(end);
   for (std::size_t first = begin / kRunsPerWord; first < end_word; first += kBatchWordCount) {
     const std::span masks = std::span(batch).first(std::min(kBatchWordCount, end_word - first));
-    std::ranges::fill(masks, UINT64_MAX);
-    for (const KeyTest& test : key_tests_)
-      simd::filter_keys(test.keys + first * kRunsPerWord, test.range, masks);
-    for (std::size_t index = 0; !flags_.is_empty() && index < masks.size(); ++index) {
-      if (masks[index] != 0) masks[index] &= flags_.test_word(first + index);
-    }
-    for (const KeyTest& test : key_tests_) {
-      for (std::size_t index = 0; !test.listed_keys.empty() && index < masks.size(); ++index) {
-        for (std::uint64_t rest = masks[index]; rest != 0; rest &= rest - 1) {
-          const int slot = std::countr_zero(rest);
-          if (!test.accepts_key(test.keys[(first + index) * kRunsPerWord + slot]))
-            masks[index] ^= std::uint64_t{1} << slot;
-        }
-      }
-    }
+    test_words(first, masks);
     // Skipping the empty words first saves a mispredicted branch for each of the others.
     std::array<std::uint16_t, kBatchWordCount> used_indexes;
     std::size_t used_count = 0;

@@ -19,8 +19,10 @@ class NodeMatcher {
   // does: see MixedRuns. `begin` must be a multiple of kRunsPerWord.
   void append_nodes(std::uint32_t begin, std::uint32_t end,
                     std::vector<std::uint32_t>& node_indexes) const;
+  // Returns one bit for each of the first `node_count` nodes: whether filter_nodes keeps it.
+  std::vector<std::uint64_t> make_bitmap(std::uint32_t node_count) const;
   bool lists_mixed_nodes() const { return matches_unset_; }
-  // The times that the two methods take, without that for their results.
+  // The times that filter_nodes and the two others take, without that for their results.
   std::uint64_t estimate_filter_ns(std::size_t node_count) const;
   std::uint64_t estimate_scan_ns(std::size_t node_count) const;
 
@@ -35,6 +37,8 @@ class NodeMatcher {
     std::vector<bool> listed_keys;  // From range.min on. Empty if the whole range passes.
   };
 
+  // Sets masks[i] to the nodes of the word first + i whose stored values pass.
+  void test_words(std::size_t first, std::span<std::uint64_t> masks) const;
   void add_key_test(const Condition& condition, const std::uint16_t* keys);
 
   const Plane mixed_;

@@ -50,7 +50,7 @@ void NodeSummary::create_columns(AttributeSpan values) {
 void NodeSummary::store_node(std::uint32_t node_index, std::optional<AttributeSpan> values,
                              LogPosition position) {
   // A reader that sees any of the stores below then finds the node in the list.
-  if (is_published_) {
+  if (is_published_ && position > 0) {
     const MutexLock lock(mutex_);
     changes_.push_back(
         {std::max(position, changes_.empty() ? 0 : changes_.back().position), node_index});
@@ -66,6 +66,8 @@ void NodeSummary::store_node(std::uint32_t node_index, std::optional<AttributeSp
     if (std::uint16_t* const keys = keys_[attribute]) {
       store_key(keys[node_index],
                 words.empty() ? kUnsetKey : encode_key(static_cast<std::int32_t>(words[0].bits)));
+    } else if (!is_published_) {
+      flags_[attribute].load()->add_value(node_index, words);
     } else {
       flags_[attribute].load()->store_value(node_index, words);
     }

@@ -34,7 +34,7 @@ class NodeSummary {
   void store_node(std::uint32_t node_index, std::optional<AttributeSpan> values,
                   LogPosition position);
   // Declares that the nodes of this many first rows of the index are stored. The summary has no
-  // readers until the first call.
+  // readers until the first call, and a node's values must not change before it.
   void publish_rows(std::uint32_t row_count) {
     row_count_ = row_count;
     is_published_ = true;

@@ -13,6 +13,29 @@ std::optional<NodeFilter> NodeFilter::create(const SearchQuery& query,
   return NodeFilter(query, *attributes);
 }
 
+WorkUnits NodeFilter::filter_nodes(std::vector<std::uint32_t>& node_indexes,
+                                   std::uint32_t node_count) const {
+  WorkUnits work = node_indexes.size();
+  if (bitmap_.empty()) {
+    const WorkUnits scan_work = matcher_.estimate_scan_ns(node_count);
+    if (filter_work_ <= scan_work) {
+      work = matcher_.estimate_filter_ns(node_indexes.size());
+      filter_work_ += work;
+      matcher_.filter_nodes(node_indexes);
+      return work;
+    }
+    bitmap_ = matcher_.make_bitmap(node_count);
+    work += scan_work;
+  }
+  std::uint32_t* end = node_indexes.data();
+  for (const std::uint32_t node : node_indexes) {
+    *end = node;
+    if (node / 64 < bitmap_.size()) end += bitmap_[node / 64] >> node % 64 & 1;
+  }
+  node_indexes.resize(end - node_indexes.data());
+  return work;
+}
+
 std::vector<std::uint32_t> NodeFilter::list_nodes(std::uint32_t node_count) const {
   constexpr std::uint32_t kNodesPerStep = 1 << 17;
   constexpr WorkUnits kListedNodeCost = 2;

@@ -16,12 +16,9 @@ class NodeFilter {
                                           const columns::AttributeStore* attributes,
                                           std::uint32_t end_row);
 
-  // Removes the nodes that fail, and returns the work.
-  WorkUnits filter_nodes(std::vector<std::uint32_t>& node_indexes) const {
-    const WorkUnits work = matcher_.estimate_filter_ns(node_indexes.size());
-    matcher_.filter_nodes(node_indexes);
-    return work;
-  }
+  // Removes the nodes that fail, and returns the work. Once the calls have cost as much as a scan
+  // of all `node_count` nodes, it makes a bitmap of those. Later nodes have no row to read.
+  WorkUnits filter_nodes(std::vector<std::uint32_t>& node_indexes, std::uint32_t node_count) const;
   // A list has two parts, which ascend: those of the first `node_count` nodes that pass, and those
   // of `rows` that pass in the mixed nodes. Both charge their work to the query's budget. Once that
   // stops them, the result is incomplete.
@@ -54,6 +51,8 @@ class NodeFilter {
   const columns::AttributeStore& store_;
   const columns::NodeSummary& summary_;
   columns::NodeMatcher matcher_;
+  mutable WorkUnits filter_work_ = 0;
+  mutable std::vector<std::uint64_t> bitmap_;
 };
 
 }  // namespace kestrel::index

@@ -60,7 +60,7 @@ Status CellScorer::score_nodes(const cells::NodeBatch& batch) {
   }
   if (const auto& filter = matcher_.get_node_filter()) {
     admitted_nodes_.assign(nodes.begin(), nodes.end());
-    matcher_.charge_work(filter->filter_nodes(admitted_nodes_));
+    matcher_.charge_work(filter->filter_nodes(admitted_nodes_, layer_.nodes.size()));
     if (hidden_count_ < kMaxHiddenNodeCount) estimate_hidden_scores(nodes, admitted_nodes_);
     nodes = admitted_nodes_;
   }

@@ -9,7 +9,7 @@ namespace {
 constexpr index::WorkUnits kScannedRowCost = 28;
 constexpr index::WorkUnits kListedMerchantCost = 4;
 // Includes the share of its members that a true bound leaves to estimate.
-constexpr index::WorkUnits kAdmittedNodeCost = 45;
+constexpr index::WorkUnits kAdmittedNodeCost = 30;
 constexpr index::WorkUnits kMixedRunCost = 200;
 
 }  // namespace

@@ -77,6 +77,7 @@ class GroupStore {
   void release_group(std::uint32_t offset);
   std::size_t get_reusable_bytes() const { return free_word_count_ * sizeof(std::uint32_t); }
   GroupView get_group(std::uint32_t offset) const { return GroupView(&words_[offset]); }
+  void prefetch_owner_words(std::uint32_t offset) const { __builtin_prefetch(&words_[offset + 2]); }
   // Covers the heads of four members.
   template <typename Prefetcher = simd::DirectPrefetcher>
   [[gnu::always_inline]] void prefetch_group(std::uint32_t offset,

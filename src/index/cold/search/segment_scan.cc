@@ -80,7 +80,15 @@ void SegmentScan::scan_near_cells(const index::BaseDistances& max_base_distances
   scanner.drain_pipeline();
 }
 
+// A list also covers the best match, for which a scan of the hits needs a second one.
+bool SegmentScan::is_node_list_cheaper() {
+  if (!list_plan_ || !list_plan_->lists_nodes) return false;
+  const WorkUnits scan_count = seeks_only_first_hit(context_.query.goal) ? 1 : 3;
+  return scan_count * cell_search_.value().estimate_work() > list_plan_->estimate_cost();
+}
+
 void SegmentScan::scan_far_cells() {
+  if (cell_search_ && !is_listed_ && finish_step() && is_node_list_cheaper()) list_rows();
   if (cell_search_ && !is_listed_ && finish_step()) {
     cell_search_->scan_far_groups().IgnoreError();
     scan_selected_chunks();
@@ -100,7 +108,8 @@ void SegmentScan::declare_far_work() {
 
 WorkUnits SegmentScan::filter_nodes(const cells::NodeBatch& batch) {
   admitted_nodes_.assign(batch.nodes.begin(), batch.nodes.end());
-  const WorkUnits work = filter.get_node_filter()->filter_nodes(admitted_nodes_);
+  const WorkUnits work =
+      filter.get_node_filter()->filter_nodes(admitted_nodes_, file.resident.get_node_count());
   admitted_cells_.resize(admitted_nodes_.size());
   for (std::size_t rank = 0, count = 0; count < admitted_nodes_.size(); ++rank) {
     admitted_cells_[count] = batch.cells[rank];

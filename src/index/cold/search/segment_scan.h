@@ -58,6 +58,8 @@ class SegmentScan final : private cells::NodeScorer {
   bool finish_step(index::WorkUnits extra_work = 0);
   void declare_far_work();
   bool should_list_rows();
+  // Requires that the near cells are scanned.
+  bool is_node_list_cheaper();
   void list_rows();
   bool has_resident_list() const;
   index::WorkUnits count_scan_work() const;
