@@ -67,7 +67,7 @@ void UploadFilter::add_versions(const pb::Write& write) {
 }
 
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
-  if (!is_overridden(row) ||
+  if (!is_written(row) ||
       overrides_.contains_image(row.image_id, get_version(row).get_version(log_time_ms_)) ||
       movable_images_.contains({row.image_id, row.product_id}) || is_saved(row) ||
       deleted_images_.get_flag(row.image_id)) {
@@ -142,6 +142,10 @@ void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
   log_time_ms_ = record.time_ms();
   add_versions(write);
+  const pb::Erasure& erasure = write.erase();
+  erased_image_ids_.insert(erasure.image_ids().begin(), erasure.image_ids().end());
+  erased_product_ids_.insert(erasure.product_ids().begin(), erasure.product_ids().end());
+  erased_merchant_ids_.insert(erasure.merchant_ids().begin(), erasure.merchant_ids().end());
   if (write.has_import_origin()) {
     const bool is_same_source =
         write.import_origin().source_checksum() == origin_.source_checksum();

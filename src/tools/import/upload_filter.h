@@ -16,7 +16,8 @@ namespace kestrel::bulk_import {
 // uploaded. Not thread-safe.
 class UploadFilter {
  public:
-  // Writes up to `overwritten_position` override no row. `state` must outlive this.
+  // Writes up to `overwritten_position` override no row, except erasures. `state` must outlive
+  // this.
   UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
                TimeMs min_saved_time_ms, LogPosition overwritten_position);
 
@@ -33,8 +34,9 @@ class UploadFilter {
               overwritten_->has_attribute_change(row.product_id)));
   }
   bool is_overridden(const ImageRow& row) const {
-    return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row),
-                               log_time_ms_);
+    return is_written(row) || erased_image_ids_.contains(row.image_id) ||
+           erased_product_ids_.contains(row.product_id) ||
+           erased_merchant_ids_.contains(row.merchant_id);
   }
   // Whether only the row's product or merchant is overridden. The row would then have replaced the
   // image of an earlier import, and been deleted, so that image must be deleted instead.
@@ -46,6 +48,10 @@ class UploadFilter {
   using Owner = std::pair<ProductId, MerchantId>;
   using Versions = absl::flat_hash_map<ProductId, record::ProductVersion>;  // Of the rows.
 
+  bool is_written(const ImageRow& row) const {
+    return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row),
+                               log_time_ms_);
+  }
   // The one that the log stores for the row's product. The command's own precede its rows.
   record::ProductVersion get_version(const ImageRow& row) const;
   void add_versions(const pb::Write& write);
@@ -73,6 +79,10 @@ class UploadFilter {
   // What the replacements have saved that override only their product. See add_overrides.
   absl::flat_hash_set<std::pair<ImageId, ProductId>> movable_images_;
   record::RowOverrides overrides_;
+  // An erasure overrides rows even if it precedes overwritten_position_.
+  absl::flat_hash_set<ImageId> erased_image_ids_;
+  absl::flat_hash_set<ProductId> erased_product_ids_;
+  absl::flat_hash_set<MerchantId> erased_merchant_ids_;
   record::AttributeChangeSet attribute_changes_;  // Of the rows' products.
   // The writes from the first saved row to overwritten_position_.
   std::optional<record::RowOverrides> overwritten_;
