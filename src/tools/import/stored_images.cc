@@ -45,7 +45,7 @@ class StoredImageFinder {
             targets.push_back({tier, state.manifest(), partition, segment, listing});
         }
       }
-      const Status status =
+      Status status =
           run_parallel_tasks(kListingThreadCount, targets.size(),
                              [&](std::size_t index) { return list_segment(targets[index]); });
       if (!absl::IsUnavailable(status)) return status;
