@@ -31,6 +31,8 @@ TEST_TARGETS = {
     "log_state": "log_state_test",
     "log_archive": "log_archive_test",
     "backup": "backup_test",
+    "manifest": "manifest_test",
+    "planner": "planner_test",
 }
 VIOLATION_PATTERN = re.compile(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", re.S)
 FAILED_TEST_PATTERN = re.compile(r"FAILED  \] (\w+\.[\w/]+)")

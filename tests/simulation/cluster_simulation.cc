@@ -1,10 +1,12 @@
 #include "simulation/cluster_simulation.h"
 
+#include "cluster/manifest/expiry.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
+#include "roles/controller/planner/expiry_policy.h"
 #include "roles/controller/planner/planner.h"
 #include "simulation/log_faults.h"
 #include "simulation/simulated_builder.h"
@@ -71,6 +73,10 @@ class ClusterSimulation {
     has_versioned_writes_ = has_versioned_writes(seed);
     has_zones_ = seed % 5 == 4;
     has_appends_ = cluster_.reserves_positions && seed % 7 == 3;
+    if (checks_site && seed % 3 == 1 && cluster_.log.get_options().settings.log_trim)
+      settings.log_retention_days = scheduler_.draw_option({500, 2000, 6000}) / 86.4e6;
+    has_retention_ = settings.log_retention_days > 0;
+    if (has_retention_) scheduler_.repeat_task(300, [=, this] { expire_records(settings); });
     add_nodes(settings);
   }
 
@@ -101,6 +107,7 @@ class ClusterSimulation {
       scheduler_.run_for(100);
     }
     if (site_checker_) check_healthy_site();
+    if (has_retention_) check_expiry();
     count_transitions();
     return scheduler_.counters;
   }
@@ -263,6 +270,56 @@ class ClusterSimulation {
     if (site_checker_) site_checker_->check_store();
   }
 
+  // Does what controller::LogExpirer does. The update may arrive late.
+  void expire_records(const config::Settings& settings) {
+    const pb::Manifest& current = get_manifest();
+    const int leader = cluster_.log.find_leader();
+    if (leader < 0) return;
+    const TimeMs min_time_ms = cluster_.log.get_consensus(leader).get_entry_time_ms() -
+                               convert_days_to_ms(settings.log_retention_days);
+    planner::ExpiryInput input;
+    const LogPosition replay_position = manifest::find_replay_position(current);
+    for (const pb::Record* record : cluster_.history.list_records(
+             {cluster_.history.get_latest_state().position, current.expired_position()})) {
+      if (record->time_ms() >= min_time_ms) break;
+      input.aged_position = record->last_position();
+      input.has_aged_write |=
+          input.aged_position > replay_position && !record->write().has_update_manifest();
+    }
+    if (const auto needs = site_checker_->get_checkpoint_needs())
+      input.checkpoint_replay_position = needs->replay_position();
+    pb::Manifest next = current;
+    planner::plan_expiry(settings, input, next);
+    if (next.expired_position() != current.expired_position() ||
+        next.refresh_position() != current.refresh_position()) {
+      cluster_.update_manifest(current, next);
+    }
+  }
+
+  // Every write expires and is deleted, and the cluster then starts no further rebuilds.
+  void check_expiry() {
+    LogPosition position = 0;
+    const auto has_expired = [&] {
+      for (const pb::Record* record : cluster_.history.list_records(
+               {cluster_.history.get_latest_state().position, position})) {
+        if (!record->write().has_update_manifest()) position = record->last_position();
+      }
+      return get_manifest().expired_position() >= position &&
+             site_checker_->find_kept_records(position).empty();
+    };
+    for (TimeMs elapsed_ms = 0; !has_expired(); elapsed_ms += 500) {
+      check_property(elapsed_ms < kRecoveryTimeoutMs,
+                     "records stay: position={} object={} manifest={}", position,
+                     site_checker_->find_kept_records(position), get_manifest().ShortDebugString());
+      scheduler_.run_for(500);
+    }
+    const LogPosition refresh_position = get_manifest().refresh_position();
+    scheduler_.run_for(8000);
+    check_property(get_manifest().refresh_position() == refresh_position,
+                   "an idle cluster rebuilds for expiry: refresh_position={}", refresh_position);
+    site_checker_->check_healthy_store();
+  }
+
   // Writes for longer than the promised loss, so that the store must follow.
   void check_healthy_site() {
     const pb::Manifest earlier = get_manifest();
@@ -304,6 +361,7 @@ class ClusterSimulation {
         ++scheduler_.counters["appends"];
         continue;
       }
+      if (after.expired_position() > before.expired_position()) ++scheduler_.counters["expiries"];
       scheduler_.counters["handoffs"] += after.watermark() > before.watermark();
       for (const Tier tier : kTiers) {
         const int split_count = manifest::get_layout(after, tier).routing().nodes_size() -
@@ -328,6 +386,7 @@ class ClusterSimulation {
   bool has_versioned_writes_ = false;
   bool has_zones_ = false;
   bool has_appends_ = false;
+  bool has_retention_ = false;
   bool is_healed_ = false;
 };
 

@@ -80,6 +80,7 @@ Result<pb::TaskResult> SimulatedBuilder::run_task(const pb::Task& task,
     tree = state.manifest->cold().routing();
   }
 
+  RETURN_IF_ERROR(check_records_retained(task, state));
   ASSIGN_OR_RETURN(Rows rows, read_rows(task, range));
   if (build.is_hot()) {
     // The log holds the rows of every partition.
@@ -110,6 +111,24 @@ Result<pb::TaskResult> SimulatedBuilder::run_task(const pb::Task& task,
   }
   write_outputs(task, range, rows, tree, result);
   return result;
+}
+
+Status SimulatedBuilder::check_records_retained(const pb::Task& task,
+                                                const log_client::LogState& state) const {
+  LogPosition position = state.position;
+  for (const pb::RowSet& row_set : task.row_sets())
+    position = std::min(position, row_set.reflected_position());
+  if (task.build().is_hot() || task.shuffle().request().max_position() > task.log_after_position())
+    position = std::min(position, task.log_after_position());
+  // A shuffle may repair its input from the log, as far as its own manifest shows records.
+  if (task.has_shuffle())
+    position =
+        std::min(position, std::max(task.after_position(), state.manifest->expired_position()));
+  const pb::Manifest& latest = *cluster_.history.get_latest_state().manifest;
+  if (position >= latest.expired_position()) return {};
+  check_property(manifest::find_attempt(latest, task.attempt_id()) == nullptr,
+                 "the records of a running build have expired: after_position={}", position);
+  return absl::OutOfRangeError("the records have expired");
 }
 
 Result<Rows> SimulatedBuilder::read_rows(const pb::Task& task, const pb::Segment& range) const {

@@ -15,6 +15,7 @@ class SimulatedBuilder final : public SimulatedNode {
   void handle_tick() override;
   void report_results();
   Result<pb::TaskResult> run_task(const pb::Task& task, const log_client::LogState& state);
+  Status check_records_retained(const pb::Task& task, const log_client::LogState& state) const;
   Result<Rows> read_rows(const pb::Task& task, const pb::Segment& range) const;
   void write_outputs(const pb::Task& task, const pb::Segment& range, const Rows& rows,
                      const pb::RoutingTree& tree, pb::TaskResult& result);

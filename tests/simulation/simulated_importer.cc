@@ -62,7 +62,8 @@ void advance_append(SimulatedCluster& cluster, bool may_start) {
   pb::Manifest next = current;
   const pb::Job* job = manifest::find_job(current, pb::JOB_KIND_IMPORT);
   if (!current.has_import_preparation()) {
-    if (!may_start || !cluster.scheduler.draw_percent(20)) return;
+    // Like the command without --base-position.
+    if (!may_start || current.expired_position() > 0 || !cluster.scheduler.draw_percent(20)) return;
     next.mutable_import_preparation()->set_id(manifest::allocate_ids(next));
     next.mutable_import_preparation()->set_is_append(true);
   } else if (may_start && cluster.scheduler.draw_percent(3)) {

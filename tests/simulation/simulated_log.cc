@@ -154,11 +154,12 @@ void SimulatedLog::check_retention() {
     }
   }
   // Without trimming the archive excuses nothing.
-  checker_.check_retention(options_.settings.log_trim ? store->find_archived_position() : 0,
-                           [this](const std::string& name) {
-                             const ReplicaMachine& machine = machines_[get_index(name)];
-                             return machine.has_lost_state ? nullptr : &machine.disk;
-                           });
+  checker_.check_retention(
+      options_.settings.log_trim ? store->find_archived_position(expired_position) : 0,
+      [this](const std::string& name) {
+        const ReplicaMachine& machine = machines_[get_index(name)];
+        return machine.has_lost_state ? nullptr : &machine.disk;
+      });
 }
 
 void SimulatedLog::propose_command(int index, const std::string& command,

@@ -114,6 +114,7 @@ class SimulatedLog {
   // If set, observe every message when it is sent, and every record when a replica applies it.
   std::function<void(int sender, const raft::wire::Message&)> on_send;
   std::function<void(const pb::Record&)> on_record;
+  LogPosition expired_position = 0;  // Neither the replicas nor the archive need hold these.
 
  private:
   bool is_link_blocked(int sender, int recipient) const;

@@ -20,7 +20,10 @@ LogOptions draw_log_options(Scheduler& scheduler, bool writes_checkpoints) {
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool writes_checkpoints)
     : scheduler(seed),
       log(scheduler, seed % 2 == 0 ? 3 : 5, 1, draw_log_options(scheduler, writes_checkpoints)) {
-  log.on_record = [this](const pb::Record& record) { history.add_record(record); };
+  log.on_record = [this](const pb::Record& record) {
+    history.add_record(record);
+    log.expired_position = history.get_latest_state().manifest->expired_position();
+  };
   // Replicas archive only an open log.
   scheduler.repeat_task(500, [this] {
     const int leader = log.find_leader();

@@ -106,8 +106,7 @@ Status SimulatedStore::sync_object(const std::string& key) {
 }
 
 // Keys are FIRST-LAST, so they are in the order of their first positions.
-LogPosition SimulatedStore::find_archived_position() const {
-  LogPosition position = 0;
+LogPosition SimulatedStore::find_archived_position(LogPosition position) const {
   for (const auto& [key, object] : objects_) {
     if (!key.starts_with(archive::kChunkKeyPrefix) || object.is_corrupt || !object.is_durable)
       continue;

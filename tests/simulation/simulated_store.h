@@ -30,8 +30,8 @@ class SimulatedStore final : public store::ObjectStore {
   std::string get_url() const override { return "simulation"; }
   std::shared_ptr<ObjectStore> open_ancestor(std::size_t) const override { return nullptr; }
 
-  // Intact and durable log chunks hold every position up to the returned one.
-  LogPosition find_archived_position() const;
+  // Intact and durable log chunks hold every position after `position` up to the returned one.
+  LogPosition find_archived_position(LogPosition position = 0) const;
 
   // Returns a function that makes the store a copy of its present state.
   std::function<void()> capture_copy() {

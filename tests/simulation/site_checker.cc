@@ -86,6 +86,11 @@ const ReplicaProcess* SiteChecker::find_current_leader() const {
   return is_deposed ? nullptr : cluster_.log.get_machine(leader).process.get();
 }
 
+std::optional<pb::CheckpointNeeds> SiteChecker::get_checkpoint_needs() const {
+  const ReplicaProcess* leader = find_current_leader();
+  return leader ? leader->get_checkpoint_writer().get_needs() : std::nullopt;
+}
+
 std::optional<pb::Manifest> SiteChecker::get_collection_manifest() const {
   const ReplicaProcess* leader = find_current_leader();
   if (leader == nullptr || !leader->get_status().is_leader) return std::nullopt;
@@ -115,6 +120,12 @@ std::unique_ptr<backup::LostStore> SiteChecker::open_store() {
 
 void SiteChecker::check_store() {
   const std::unique_ptr<backup::LostStore> lost = open_store();
+  const LogPosition checkpoint_position =
+      lost ? lost->make_descriptor().checkpoint().history().last_position() : 0;
+  check_property(
+      cluster_.log.expired_position <= checkpoint_position,
+      "records have expired that no checkpoint covers: expired_position={} checkpoint={}",
+      cluster_.log.expired_position, checkpoint_position);
   if (lost == nullptr) return;
   ++cluster_.scheduler.counters["site_losses"];
   check_builds(*lost);
@@ -131,6 +142,21 @@ void SiteChecker::check_healthy_store() {
   check_property(lost->make_descriptor().has_checkpoint(), "the store has no checkpoint");
   check_builds(*lost);
   check_restore(*lost);
+}
+
+std::string SiteChecker::find_kept_records(LogPosition position) const {
+  archive::Archive archive(cluster_.log.store);
+  check_restore_step(archive.refresh_listing());
+  if (const auto range = archive.find_next_chunk({}); range && range->last_position <= position)
+    return range->get_key();
+  const std::set<archive::TailKey> tail_keys = archive::list_tail_keys(*cluster_.log.store).value();
+  for (const archive::TailKey& key : tail_keys) {
+    if (key.range.last_position <= position) return key.get_key();
+  }
+  const ReplicaProcess* leader = find_current_leader();
+  if (leader == nullptr) return "the index";
+  const auto block = leader->get_state_machine().get_index().find_block_by_position(0);
+  return block->last_position() <= position ? "the index" : "";
 }
 
 void SiteChecker::check_builds(const backup::LostStore& lost) const {
@@ -201,7 +227,8 @@ void SiteChecker::check_restore(const backup::LostStore& lost) {
                  lost.get_position(), restored.describe_state(), replayed.describe_state());
   // The archiver has yet to replace a lost or corrupt chunk that no restore needs.
   const Status history_status = lost.copy_history(archive, 1);
-  if (history_status.ok()) check_records(archive, {lost.get_position(), 0});
+  if (history_status.ok())
+    check_records(archive, {lost.get_position(), lost.get_manifest().expired_position()});
   check_property(history_status.ok() || cluster_.log.store->has_had_faulty_put(),
                  "the history is incomplete: {}", get_message(history_status));
   ++scheduler.counters[descriptor.has_checkpoint() ? "restores_from_checkpoints" : "full_replays"];

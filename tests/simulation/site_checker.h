@@ -13,14 +13,19 @@ class SiteChecker {
   explicit SiteChecker(SimulatedCluster& cluster);
   ~SiteChecker() { cluster_.log.store->on_change = {}; }
 
+  // What a leader would report with its manifest.
+  std::optional<pb::CheckpointNeeds> get_checkpoint_needs() const;
   // The manifest that a controller would collect garbage by, if a leader can confirm one.
   std::optional<pb::Manifest> get_collection_manifest() const;
 
   // The store yields a state of the log that is no older than any head before, and holds the
   // records and the builds of that state.
+  // Its checkpoint covers every record that the log has expired.
   void check_store();
   // The state also has every write that was acknowledged more than 10 s ago, and has a checkpoint.
   void check_healthy_store();
+  // Names a chunk, tail object or index block that ends at or before `position`, or returns "".
+  std::string find_kept_records(LogPosition position) const;
 
  private:
   // Returns nullptr unless a replica leads the highest term.

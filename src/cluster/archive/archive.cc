@@ -90,14 +90,22 @@ Result<pb::RecordList> read_referenced_chunk(store::ObjectStore& store,
   return chunk;
 }
 
-Result<pb::ObjectReference> Archive::write_chunk(const pb::RecordList& chunk) {
-  const ChunkRange range = get_range(chunk);
+Result<pb::ObjectReference> write_referenced_chunk(store::ObjectStore& store,
+                                                   const std::string& key,
+                                                   const pb::RecordList& chunk) {
   ASSIGN_OR_RETURN(const std::string bytes, encode_chunk(chunk));
-  RETURN_IF_ERROR(store_->put_object(range.get_key(), bytes));
+  RETURN_IF_ERROR(store.put_object(key, bytes));
   pb::ObjectReference reference;
-  reference.set_key(range.get_key());
+  reference.set_key(key);
   reference.set_size_bytes(bytes.size());
   reference.set_checksum(compute_checksum(bytes));
+  return reference;
+}
+
+Result<pb::ObjectReference> Archive::write_chunk(const pb::RecordList& chunk) {
+  const ChunkRange range = get_range(chunk);
+  ASSIGN_OR_RETURN(pb::ObjectReference reference,
+                   write_referenced_chunk(*store_, range.get_key(), chunk));
   const std::lock_guard lock(mutex_);
   ranges_.insert(range);
   return reference;
@@ -269,14 +277,16 @@ std::optional<ChunkRange> Archive::find_next_chunk(ChunkRange previous) const {
   return range == ranges_.end() ? std::nullopt : std::optional(*range);
 }
 
-std::vector<ChunkRange> Archive::list_gaps(LogPosition last_position) const {
+std::vector<ChunkRange> Archive::list_gaps(LogPosition last_position,
+                                           LogPosition after_position) const {
   const std::lock_guard lock(mutex_);
   std::vector<ChunkRange> gaps;
   for (auto range = ranges_.rbegin(); range != ranges_.rend(); ++range) {
+    if (range->last_position <= after_position) break;
     if (range->last_position < last_position) gaps.push_back({last_position, range->last_position});
     last_position = std::min(last_position, range->after_position);
   }
-  if (last_position > 0) gaps.push_back({last_position, 0});
+  if (last_position > after_position) gaps.push_back({last_position, after_position});
   std::ranges::reverse(gaps);
   return gaps;
 }

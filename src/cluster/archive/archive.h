@@ -42,6 +42,9 @@ bool holds_range(const Records& records, ChunkRange range);
 // Requires at least one record.
 ChunkRange get_range(const pb::RecordList& chunk);
 
+Result<pb::ObjectReference> write_referenced_chunk(store::ObjectStore& store,
+                                                   const std::string& key,
+                                                   const pb::RecordList& chunk);
 // Returns kDataLoss unless the object is a chunk with the checksum of `reference`.
 Result<pb::RecordList> read_referenced_chunk(store::ObjectStore& store,
                                              const pb::ObjectReference& reference);
@@ -88,8 +91,9 @@ class Archive {
   std::vector<ChunkRange> list_overlapping_chunks(ChunkRange range) const;
   bool has_chunk(ChunkRange range) const;
   std::optional<ChunkRange> find_next_chunk(ChunkRange previous) const;
-  // The positions up to `last_position` that no chunk holds, in ascending order.
-  std::vector<ChunkRange> list_gaps(LogPosition last_position) const;
+  // The positions in (after_position, last_position] that no chunk holds, in ascending order.
+  std::vector<ChunkRange> list_gaps(LogPosition last_position,
+                                    LogPosition after_position = 0) const;
 
  private:
   const std::shared_ptr<store::ObjectStore> store_;

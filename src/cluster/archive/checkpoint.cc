@@ -61,6 +61,15 @@ Result<pb::Checkpoint> read_checkpoint(store::ObjectStore& store, const std::str
   return checkpoint;
 }
 
+Result<pb::Checkpoint> read_last_checkpoint(store::ObjectStore& store) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> keys, list_checkpoint_keys(store));
+  for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
+    Result<pb::Checkpoint> checkpoint = read_checkpoint(store, *key);
+    if (!absl::IsDataLoss(checkpoint.status())) return checkpoint;
+  }
+  return pb::Checkpoint();
+}
+
 Result<pb::CheckpointPart> read_checkpoint_part(store::ObjectStore& store,
                                                 const pb::ObjectReference& reference) {
   pb::CheckpointPart part;

@@ -30,6 +30,9 @@ Result<pb::Checkpoint> write_checkpoint(
     const std::function<Status(const StateBlockSink&)>& write_state,
     std::size_t part_bytes = kCheckpointPartBytes);
 Result<pb::Checkpoint> read_checkpoint(store::ObjectStore& store, const std::string& key);
+// Returns the last checkpoint that is not damaged itself, or an empty one. Reads none of its parts.
+// Returns kNotFound if a later one replaces it during the call.
+Result<pb::Checkpoint> read_last_checkpoint(store::ObjectStore& store);
 // Returns kDataLoss for any other bytes than those of `reference`.
 Result<pb::CheckpointPart> read_checkpoint_part(store::ObjectStore& store,
                                                 const pb::ObjectReference& reference);

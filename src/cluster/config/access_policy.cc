@@ -39,6 +39,7 @@ constexpr MethodRule kMethodRules[] = {
     {"log.Append", kGateway | kController | kBuilder | kOperator, kLog},
     {"log.GetManifest", kGateway | kController | kBuilder | kOperator, kLog},
     {"log.GetStatus", kGateway | kController | kOperator, kLog},
+    {"log.FindPosition", kController | kOperator, kLog},
     {"log.", kOperator, kLog},
 };
 

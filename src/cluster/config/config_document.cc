@@ -168,6 +168,26 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
   return node;
 }
 
+// Controllers expire records, and log replicas delete them.
+Status check_retention(const ClusterConfig& cluster) {
+  const auto has_retention = [](const NodeConfig& node) {
+    return node.settings.log_retention_days > 0;
+  };
+  if (std::ranges::none_of(cluster.nodes, has_retention)) return {};
+  for (const NodeConfig& node : cluster.nodes) {
+    if (node.role == Role::kLog && !node.settings.log_trim) {
+      return make_field_error("log.retention_days",
+                              fmt::format("needs log.trim = true, which node {} lacks", node.name));
+    }
+    if (node.role == Role::kController && !has_retention(node)) {
+      return make_field_error(
+          "log.retention_days",
+          fmt::format("must be set for every controller, but node {} lacks it", node.name));
+    }
+  }
+  return {};
+}
+
 // A controller's values of these decide, so commands and gateways must use the same ones.
 void adopt_controller_settings(ClusterConfig& cluster) {
   const auto node = std::ranges::find(cluster.nodes, Role::kController, &NodeConfig::role);
@@ -222,6 +242,7 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
     }
     cluster.nodes.push_back(std::move(node));
   }
+  RETURN_IF_ERROR(check_retention(cluster));
   adopt_controller_settings(cluster);
   limit_default_memory(cluster);
   return {};

@@ -26,6 +26,7 @@ struct Settings {
 
   // Log.
   bool log_trim = false;
+  double log_retention_days = 0;  // 0 keeps every record.
   std::uint64_t log_chunk_kb = 16 << 10;
   std::uint64_t log_min_free_mb = 256;
   std::uint64_t log_scrub_interval_s = 30;
@@ -86,6 +87,7 @@ struct Settings {
     visit("embedding.model", embedding_model);
 
     visit("log.trim", log_trim);
+    visit("log.retention_days", log_retention_days);
     visit("log.chunk_kb", log_chunk_kb);
     visit("log.min_free_mb", log_min_free_mb);
     visit("log.scrub_interval_s", log_scrub_interval_s);

@@ -22,8 +22,8 @@ struct FollowerOptions {
   // Runs after each batch of records, and about every 100 ms while the log is idle. `is_caught_up`
   // is true if the replica had no more records.
   std::function<void(const LogState& state, bool is_caught_up)> on_batch_end = {};
-  // Runs if the log no longer contains a delivered record, which only a forced recovery causes.
-  // The follower has stopped. If unset, the process exits.
+  // Runs if the log no longer contains a delivered record: after a forced recovery, or with
+  // kOutOfRange if it has expired. The follower has stopped. If unset, the process exits.
   std::function<void(const Status& error)> on_divergence = {};
   // Share it with the readers that wait for a position.
   std::shared_ptr<PollSchedule> schedule = std::make_shared<PollSchedule>();

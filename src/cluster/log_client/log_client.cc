@@ -187,6 +187,7 @@ Status LogClient::read_records(const RecordRange& range, const RecordVisitor& vi
       deadline = make_deadline(range.idle_timeout);
       continue;
     }
+    if (absl::IsOutOfRange(batch.status())) return batch.status();
     fetcher.switch_replica();
     if (absl::IsDataLoss(batch.status())) {
       deadline = std::min(deadline, make_deadline(kLostRecordTimeout));

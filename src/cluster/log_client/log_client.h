@@ -109,10 +109,12 @@ class LogClient {
 
   // Calls `visit` for each record in order, on the calling thread, and stops at its first error.
   // Waits for positions that are not committed yet. Trimmed records come from the archive.
+  // Returns kOutOfRange for expired ones.
   Status read_records(const RecordRange& range, const RecordVisitor& visit);
   // Returns the record that contains `position`, without vectors.
   Result<pb::Record> read_record(LogPosition position, Deadline deadline);
-  // Returns the last position of the last record with a time before `time_ms`, or 0.
+  // Returns the last position of the last record with a time before `time_ms`, and at least
+  // Manifest.expired_position.
   Result<LogPosition> find_position_before(TimeMs time_ms, Deadline deadline);
 
   // Adds a replica, which votes once it has caught up, or changes its address. The leader drops a

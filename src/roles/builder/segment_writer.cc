@@ -123,6 +123,16 @@ Status write_index_file(const TaskContext& context, const std::string& key, Load
   return built.attributes ? write_attribute_file(context, *built.attributes, segment) : Status();
 }
 
+// Once the rows' records expire, these files are their only exact copy.
+Status verify_written_rows(const TaskContext& context, const pb::RowSet& row_set) {
+  for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+    const Status status = row_file::read_file_rows(context.store, row_set, index).status();
+    // Callers take kDataLoss to mean a corrupt input.
+    RETURN_IF_ERROR(absl::IsDataLoss(status) ? absl::InternalError(status.message()) : status);
+  }
+  return {};
+}
+
 Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& key_prefix,
                                  LogPosition through_position, const LoadedRows& loaded) {
   const std::span<const ImageRow> rows = loaded.rows;
@@ -136,6 +146,7 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
   }
   ASSIGN_OR_RETURN(pb::RowSet row_set, writer.finish_files());
   row_set.set_max_section_count(1);
+  RETURN_IF_ERROR(verify_written_rows(context, row_set));
   row_set.set_is_sorted(std::ranges::is_sorted(rows, {}, &ImageRow::position));
   row_set.set_after_position(after_position);
   row_set.set_through_position(through_position);

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <set>
+#include <map>
 
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/task_factory.h"
@@ -25,74 +25,88 @@ std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
 }
 
 // Replaces round_up_to_boundary if the record at `position` is unreadable. A replacement's rows
-// have one product and one time, and no other row lies between them. The task's row sets must hold
-// every row through `stored_position`, which must not precede the end of that record.
-Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPosition position,
-                                              LogPosition stored_position) {
-  const auto visit_rows = [&](const auto& visit) {
-    return row_file::read_row_sets(context.store, context.task.row_sets(),
-                                   [&](std::span<const ImageRow> rows, const AttributeTable&) {
-                                     std::ranges::for_each(rows, visit);
-                                     return context.check_assignment();
-                                   });
-  };
-  // If the row at `position` is deleted, the next one may belong to its replacement.
-  ImageRow first_row{};
-  first_row.position = UINT64_MAX;
-  RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
-    if (row.position >= position && row.position < first_row.position) first_row = row;
-  }));
-  LogPosition end_position = stored_position + 1;
-  std::set<LogPosition> boundaries = {position};
-  RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
-    if (row.position <= position) return;
-    if (row.product_id == first_row.product_id && row.uploaded_at_ms == first_row.uploaded_at_ms) {
-      boundaries.insert(row.position);
-    } else {
-      end_position = std::min(end_position, row.position);
+// have one product and one time, and no other row lies between them. `row_sets` must hold every row
+// through `stored_position`, which must not precede the end of that record.
+Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context,
+                                              const row_file::RowSets& row_sets,
+                                              LogPosition position, LogPosition stored_position) {
+  // Far above the images of one replacement, and below the rows of one file.
+  constexpr std::uint64_t kMaxReplacementSize = 1 << 16;
+  const LogPosition last_position = std::min(stored_position, position + kMaxReplacementSize);
+  std::map<LogPosition, std::pair<ProductId, TimeMs>> origins;
+  const auto add_rows = [&](std::span<const ImageRow> rows, const AttributeTable&) {
+    for (const ImageRow& row : rows) {
+      if (row.position >= position && row.position <= last_position)
+        origins[row.position] = {row.product_id, row.uploaded_at_ms};
     }
-  }));
-  return *std::prev(boundaries.lower_bound(end_position));
+    return context.check_assignment();
+  };
+  const auto select_section = [&](const row_file::Section& section) {
+    if (section.min_position > last_position) return row_file::SectionChoice::kSkipRest;
+    return section.max_position < position ? row_file::SectionChoice::kSkip
+                                           : row_file::SectionChoice::kRead;
+  };
+  RETURN_IF_ERROR(row_file::read_row_sets(context.store, row_sets, add_rows, select_section));
+  // If the row at `position` is deleted, the next one may belong to its replacement.
+  LogPosition boundary = position;
+  for (const auto& [row_position, origin] : origins) {
+    if (origin != origins.begin()->second) break;
+    boundary = row_position;
+  }
+  return boundary;
 }
 
-// Extends the task to the end of the product replacement that contains its last position. A lost
-// part of the log's archive does not stop handoffs. Returns the time of that record, or 0.
+// Only the manifest shows where an empty snapshot ends, so the row sets come from it too.
+pb::Task make_full_shuffle_task(const TaskContext& context) {
+  pb::HandoffRequest request;
+  request.set_max_position(context.state.position);
+  return manifest::make_shuffle_task(*context.state.manifest, request);
+}
+
+// Extends the task to the end of the product replacement that contains its last position. Neither
+// an expired nor a lost part of the log stops handoffs. Returns the time of that record, or 0.
 Result<TimeMs> extend_to_boundary(TaskContext& context) {
   constexpr std::uint32_t kMaxFailureCount = 2;
+  const pb::Manifest& manifest = *context.state.manifest;
   pb::Task& task = context.task;
   pb::HandoffRequest& request = *task.mutable_shuffle()->mutable_request();
   const LogPosition position = request.max_position();
+  // An import's positions belong to no replacement.
+  const bool is_reserved =
+      position <= manifest::skip_unused_positions(manifest, manifest.imported_through_position());
   TimeMs time_ms = 0;
-  const Status status = context.read_records(
-      {.after_position = position - 1, .through_position = position, .with_vectors = false},
-      [&](const pb::Record& record) {
-        request.set_max_position(record::round_up_to_boundary(record, position));
-        time_ms = record.time_ms();
-        return Status();
-      });
-  if (!status.ok()) {
+  Result<LogPosition> boundary = position;
+  const auto visit_record = [&](const pb::Record& record) {
+    boundary = record::round_up_to_boundary(record, position);
+    time_ms = record.time_ms();
+    return Status();
+  };
+  if (position <= manifest.expired_position()) {
+    if (is_reserved) return time_ms;
+    // Every snapshot extends to expired_position. A part of a divided shuffle has only some of
+    // them.
+    boundary = find_boundary_in_row_sets(
+        context, (task.shuffle().skips_log() ? make_full_shuffle_task(context) : task).row_sets(),
+        position, manifest.expired_position());
+  } else if (const Status status = context.read_records(
+                 {position - 1, position, /*with_vectors=*/false}, visit_record);
+             !status.ok()) {
     // A part of a divided shuffle lacks the rows of the other parts.
     const bool is_in_row_sets =
         position <= task.log_after_position() && !task.shuffle().skips_log();
     if (task.failure_count() < kMaxFailureCount || !is_in_row_sets) return status;
-    // An import's positions belong to no replacement. A repair reads only those from row sets.
-    const pb::Manifest& manifest = *context.state.manifest;
-    const LogPosition reserved_position =
-        manifest::skip_unused_positions(manifest, manifest.imported_through_position());
-    if (context.is_repair || position <= reserved_position) return time_ms;
-    // Only the manifest shows where an empty snapshot ends, so the row sets come from it too.
-    pb::HandoffRequest full_request;
-    full_request.set_max_position(context.state.position);
-    const pb::Task full_task = manifest::make_shuffle_task(manifest, full_request);
-    const LogPosition stored_position = full_task.log_after_position();
-    if (stored_position < position) return status;
+    // A repair reads only imported and expired positions from row sets.
+    if (context.is_repair || is_reserved) return time_ms;
+    const pb::Task full_task = make_full_shuffle_task(context);
+    if (full_task.log_after_position() < position) return status;
     *task.mutable_row_sets() = full_task.row_sets();
-    ASSIGN_OR_RETURN(const LogPosition boundary,
-                     find_boundary_in_row_sets(context, position, stored_position));
-    request.set_max_position(boundary);
+    boundary = find_boundary_in_row_sets(context, task.row_sets(), position,
+                                         full_task.log_after_position());
   }
+  RETURN_IF_ERROR(boundary.status());
+  request.set_max_position(*boundary);
   // A snapshot holds whole records, and a divided shuffle then has no task that reads the log.
-  if (task.log_after_position() == position) task.set_log_after_position(request.max_position());
+  if (task.log_after_position() == position) task.set_log_after_position(*boundary);
   return time_ms;
 }
 

@@ -45,10 +45,11 @@ Result<TaskContext> make_fallback(TaskContext context, RowSets& uncommitted) {
   const pb::Manifest& manifest = *context.state.manifest;
   context.is_repair = true;
   pb::Task& task = context.task;
-  const LogPosition imported_position =
-      std::max(manifest.imported_through_position(), manifest.pending_import().last_position());
+  const LogPosition unlogged_position =
+      std::max({manifest.imported_through_position(), manifest.pending_import().last_position(),
+                manifest.expired_position()});
   task.set_log_after_position(
-      std::clamp(imported_position, task.after_position(), task.log_after_position()));
+      std::clamp(unlogged_position, task.after_position(), task.log_after_position()));
   remove_logged_row_sets(task, *task.mutable_row_sets());
   uncommitted.Swap(task.mutable_row_sets());
   for (const Tier tier : kTiers) {

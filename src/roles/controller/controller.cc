@@ -21,6 +21,7 @@
 #include "cluster/summary/health.h"
 #include "roles/controller/erasure_progress.h"
 #include "roles/controller/garbage_collector.h"
+#include "roles/controller/log_expirer.h"
 #include "roles/controller/planner/planner.h"
 #include "roles/controller/scrubber.h"
 
@@ -104,6 +105,7 @@ class Controller {
   [[noreturn]] void run_loops() {
     const std::jthread collector([this] { run_garbage_collection(); });
     const std::jthread scrubber([this] { run_scrubbing(); });
+    const std::jthread expirer([this] { run_expiry(); });
     std::shared_ptr<const pb::Manifest> planned_manifest;
     Deadline busy_deadline = Clock::now();
     while (true) {
@@ -318,6 +320,16 @@ class Controller {
       }
     }
     return segment_count;
+  }
+
+  void run_expiry() {
+    LogExpirer expirer(context_.node.settings, client_);
+    while (context_.node.settings.log_retention_days > 0) {
+      std::this_thread::sleep_for(expirer.get_interval());
+      if (get_manifest_if_active() == nullptr) continue;
+      const Status status = expirer.expire_records();
+      if (!status.ok()) spdlog::warn("cannot expire log records: {}", get_message(status));
+    }
   }
 
   [[noreturn]] void run_scrubbing() {

@@ -282,6 +282,7 @@ class RunningLogNode final : public LogNode {
     metrics["log_archived_position"] = archiver_->get_archived_position();
     metrics["log_stored_position"] = tail_writer_->get_stored_position(status.term);
     metrics["log_checkpoint_position"] = checkpoint_writer_->get_position();
+    metrics["log_expired_position"] = summary.state.manifest->expired_position();
     metrics["log_missing_positions"] = archiver_->get_missing_position_count();
     metrics["log_damaged_archive_chunks"] = archiver_->get_damaged_chunk_count();
   }

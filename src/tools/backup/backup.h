@@ -1,4 +1,5 @@
-// A backup is an object store that holds the log's records up to one position, and the index and
+// A backup is an object store that holds the log's retained records up to one position, with
+// log.trim a checkpoint among them, and the index and
 // row files that the manifest at that position refers to. See docs/backup.md.
 #pragma once
 

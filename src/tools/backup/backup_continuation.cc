@@ -2,7 +2,10 @@
 
 #include <absl/time/time.h>
 
+#include "cluster/archive/checkpoint.h"
+#include "cluster/record/redaction.h"
 #include "tools/backup/chunk_writer.h"
+#include "tools/backup/log_objects.h"
 
 namespace kestrel::backup {
 namespace {
@@ -25,25 +28,43 @@ pb::Manifest copy_changes_without_builds(const pb::Manifest& original, pb::Manif
   return restored;
 }
 
+// Returns `error`, unless the records that follow the backup have expired.
+Status explain_gap(store::ObjectStore& cluster_store, LogPosition backup_position, Status error) {
+  const pb::Checkpoint checkpoint =
+      archive::read_last_checkpoint(cluster_store).value_or(pb::Checkpoint());
+  const LogPosition expired_position = checkpoint.manifest().expired_position();
+  if (backup_position > expired_position) return error;
+  return make_error(
+      StatusCode::kOutOfRange,
+      "the archive's records up to position={} have expired, so it continues only a "
+      "later backup; without --archive, --to-position {} restores this backup, and the "
+      "store as --input restores the positions from {} on",
+      expired_position, backup_position, checkpoint.history().last_position());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BackupContinuation>> BackupContinuation::open(
     store::ObjectStore& backup_store, const pb::BackupDescriptor& backup,
     std::shared_ptr<store::ObjectStore> cluster_store, RestorePoint point) {
-  ASSIGN_OR_RETURN(auto records, StoredRecords::open(std::move(cluster_store), point.max_position));
+  ASSIGN_OR_RETURN(auto records, StoredRecords::open(cluster_store, point.max_position));
   std::unique_ptr<BackupContinuation> continuation(
       new BackupContinuation(backup, std::move(records)));
   pb::BackupDescriptor& descriptor = continuation->descriptor_;
   const LogPosition stored_position = continuation->records_->get_position();
   // The store may have been lost before it had the backup's last records.
   if (stored_position > backup.position()) {
-    RETURN_IF_ERROR(continuation->read_backup_log(backup_store));
-    RETURN_IF_ERROR(continuation->visit_records(point.max_time_ms.value_or(INT64_MAX),
-                                                [&](const pb::Record& record) {
-                                                  descriptor.set_position(record.last_position());
-                                                  descriptor.set_time_ms(record.time_ms());
-                                                  return Status();
-                                                }));
+    const auto advance_descriptor = [&](const pb::Record& record) {
+      descriptor.set_position(record.last_position());
+      descriptor.set_time_ms(record.time_ms());
+      return Status();
+    };
+    Status status = continuation->read_backup_log(backup_store);
+    if (status.ok())
+      status =
+          continuation->visit_records(point.max_time_ms.value_or(INT64_MAX), advance_descriptor);
+    if (absl::IsDataLoss(status)) return explain_gap(*cluster_store, backup.position(), status);
+    RETURN_IF_ERROR(status);
     continuation->records_->truncate_history(descriptor.position());
   }
   // Only a later record shows that the store has every write up to max_time_ms.
@@ -59,21 +80,25 @@ Result<std::unique_ptr<BackupContinuation>> BackupContinuation::open(
 }
 
 Status BackupContinuation::read_backup_log(store::ObjectStore& backup_store) {
-  std::string last_record;
+  const LogPosition checkpoint_position = descriptor_.checkpoint().history().last_position();
+  backup_manifest_ = std::make_shared<pb::Manifest>(descriptor_.checkpoint().manifest());
+  pb::Record last_record;
   for (const pb::ObjectReference& object : descriptor_.objects()) {
-    if (!object.key().starts_with(archive::kChunkKeyPrefix)) continue;
+    const std::optional<LogObject> parsed = parse_log_object_key(object.key());
+    if (!parsed || !parsed->is_chunk || parsed->last_position < checkpoint_position) continue;
     ASSIGN_OR_RETURN(const pb::RecordList chunk,
                      archive::read_referenced_chunk(backup_store, object));
     for (const pb::Record& record : chunk.records()) {
-      RETURN_IF_ERROR(apply_manifest_record(record, backup_manifest_));
-      if (record.last_position() == backup_position_) last_record = record.SerializeAsString();
+      if (record.last_position() > checkpoint_position)
+        RETURN_IF_ERROR(apply_manifest_record(record, backup_manifest_));
+      if (record.last_position() == backup_position_) last_record = record;
     }
   }
   bool is_continued = false;
   RETURN_IF_ERROR(records_->visit_records(
       {backup_position_, backup_position_ - 1},
       [&](const pb::Record& record) {
-        is_continued = record.SerializeAsString() == last_record;
+        is_continued = record::are_same_record(record, last_record);
         return Status();
       },
       make_gap_error));

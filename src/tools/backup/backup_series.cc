@@ -7,6 +7,7 @@
 
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/retention.h"
+#include "tools/backup/log_objects.h"
 
 namespace kestrel::backup {
 
@@ -26,7 +27,7 @@ Result<std::vector<LogPosition>> list_series_positions(store::ObjectStore& locat
 }
 
 Status delete_old_backups(store::ObjectStore& location, std::size_t keep_count,
-                          const BuildNeedsReader& read_needs) {
+                          const BuildNeedsReader& read_needs, LogPosition erased_position) {
   // In this order, a run that has copied a build still pins it, or has written its descriptor.
   ASSIGN_OR_RETURN(const pb::CheckpointNeeds needs, read_needs());
   ASSIGN_OR_RETURN(const std::vector<LogPosition> positions, list_series_positions(location));
@@ -47,6 +48,19 @@ Status delete_old_backups(store::ObjectStore& location, std::size_t keep_count,
         id > needs.last_id() || std::ranges::binary_search(needs.build_ids(), id);
     if (!may_be_needed && !kept_keys.contains(object.key))
       RETURN_IF_ERROR(location.delete_object(object.key));
+  }
+  for (const char* prefix : {archive::kChunkKeyPrefix, archive::kRestoredPartKeyPrefix}) {
+    ASSIGN_OR_RETURN(const auto objects, location.list_objects(prefix));
+    for (const store::ObjectInfo& object : objects) {
+      const std::optional<LogObject> parsed = parse_log_object_key(object.key);
+      if (!parsed || kept_keys.contains(object.key)) continue;
+      if (parsed->last_position > needs.expired_position() &&
+          parsed->erased_position >= erased_position) {
+        continue;
+      }
+      if (parsed->is_chunk) RETURN_IF_ERROR(location.delete_object(format_claim_key(object.key)));
+      RETURN_IF_ERROR(location.delete_object(object.key));
+    }
   }
   return {};
 }

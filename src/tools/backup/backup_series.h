@@ -1,7 +1,8 @@
 // Several backups of one cluster in one location, which share their objects.
 //
 // Each has a descriptor under its position, which no other run has, because each writes a pin. Runs
-// may overlap: chunks are never deleted, and a build only once the cluster no longer needs it.
+// may overlap: an object is deleted only once no run can begin to need it, because the cluster has
+// replaced that build, expired those records or erased data since.
 #pragma once
 
 #include <functional>
@@ -17,13 +18,13 @@ std::string format_series_key(LogPosition position);
 // Ascending.
 Result<std::vector<LogPosition>> list_series_positions(store::ObjectStore& location);
 
-// Returns the IDs of the builds that the cluster needs at some time during the call, and the
-// highest one that it has allocated.
+// Returns the IDs of the builds that the cluster needs at some time during the call, the
+// highest one that it has allocated, and its expired position.
 using BuildNeedsReader = std::function<Result<pb::CheckpointNeeds>()>;
 
-// Deletes all but the newest `keep_count` backups, and the builds that neither those nor a running
-// backup can need.
+// Deletes all but the newest `keep_count` backups, and the objects that neither those nor a running
+// backup can need. No running backup has a lower BackupDescriptor.erased_position than the given.
 Status delete_old_backups(store::ObjectStore& location, std::size_t keep_count,
-                          const BuildNeedsReader& read_needs);
+                          const BuildNeedsReader& read_needs, LogPosition erased_position = 0);
 
 }  // namespace kestrel::backup

@@ -8,6 +8,8 @@
 #include "support/log_cluster.h"
 #include "support/status_assertions.h"
 #include "tools/backup/backup.h"
+#include "tools/backup/log_objects.h"
+#include "tools/backup/restore.h"
 
 namespace kestrel::backup {
 namespace {
@@ -72,6 +74,44 @@ TEST_F(BackupSeriesTest, DeletionSparesKeptAndRunningBackups) {
   EXPECT_THAT(list_keys("builds/"),
               ElementsAre("builds/2-shared", "builds/3-kept", "builds/5-pinned", "builds/6-newest",
                           "builds/7-later"));
+}
+
+TEST_F(BackupSeriesTest, DeletionSparesTheRecordsThatAKeptOrRunningBackupCanNeed) {
+  constexpr LogPosition kErasedPosition = 7;
+  const auto format_key = [](LogPosition last_position, LogPosition erased_position) {
+    return format_backup_chunk_key({last_position, last_position - 10}, erased_position);
+  };
+  const std::string running_part = format_backup_part_key(21, 0, kErasedPosition);
+  put_backup(1,
+             {format_key(10, kErasedPosition), format_key(30, 0), format_key(30, kErasedPosition),
+              format_backup_part_key(20, 0, kErasedPosition), running_part});
+  put_backup(2, {format_key(20, kErasedPosition)});
+  pb::CheckpointNeeds needs;
+  needs.set_expired_position(20);
+  ASSERT_OK(delete_old_backups(
+      *location, 1, [&] { return needs; }, kErasedPosition));
+  EXPECT_THAT(list_keys(archive::kChunkKeyPrefix),
+              ElementsAre(format_key(20, kErasedPosition), format_key(30, kErasedPosition)));
+  EXPECT_THAT(list_keys(archive::kRestoredPartKeyPrefix), ElementsAre(running_part));
+}
+
+TEST_F(BackupSeriesTest, BackupAfterAnErasureSharesNoChunkAndRestores) {
+  start_log();
+  ASSERT_OK(add_backup(location));
+  ASSERT_OK(cluster.get_client().update_manifest(
+      [](pb::ManifestUpdate& update) {
+        update.mutable_manifest()->mutable_erasure()->set_done_position(2);
+        return Status();
+      },
+      LogCluster::get_deadline()));
+  ASSERT_OK(add_backup(location, 1));
+  EXPECT_THAT(list_keys(archive::kChunkKeyPrefix), ElementsAre(testing::EndsWith(".2")));
+  LogCluster restored;
+  restored.context.cluster.nodes.resize(1);
+  restored.context.cluster.initial_log_members.resize(1);
+  const LogPosition position = restore_backup(restored.context, *location).value().position();
+  restored.start_nodes({0});
+  EXPECT_GT(restored.commit_write(make_delete_write(1)), position);
 }
 
 TEST_F(BackupSeriesTest, UnreadableKeptDescriptorPreventsEveryDeletion) {

@@ -30,7 +30,8 @@ Result<std::unique_ptr<LostStore>> LostStore::open(std::shared_ptr<store::Object
   ASSIGN_OR_RETURN(auto records, StoredRecords::open(store, max_position));
   std::unique_ptr<LostStore> lost(new LostStore(std::move(store), std::move(records)));
   RETURN_IF_ERROR(lost->select_checkpoint());
-  RETURN_IF_ERROR(lost->replay_manifest());
+  const Status status = lost->replay_manifest();
+  if (!status.ok()) return lost->explain_replay_error(status);
   return lost;
 }
 
@@ -58,6 +59,28 @@ Status LostStore::select_checkpoint() {
   spdlog::info("the input has no checkpoint for position={}, so its whole log is replayed",
                get_position());
   return {};
+}
+
+Status LostStore::explain_replay_error(Status error) const {
+  if (checkpoint_ || !absl::IsDataLoss(error)) return error;
+  const pb::Checkpoint last = archive::read_last_checkpoint(*store_).value_or(pb::Checkpoint());
+  if (last.manifest().expired_position() == 0) return error;
+  const LogPosition position = last.history().last_position();
+  if (get_position() >= position) {
+    return make_error(StatusCode::kDataLoss,
+                      "the input's checkpoint at position={} is unusable, and the records that it "
+                      "replaces have expired; restore a backup",
+                      position);
+  }
+  return make_error(StatusCode::kOutOfRange,
+                    "the input's records up to position={} have expired, so it restores only the "
+                    "positions from {} on; an earlier one needs a backup, and --archive",
+                    last.manifest().expired_position(), position);
+}
+
+// It also reads the checkpoint's last record, if it restarts during the restore.
+LogPosition LostStore::get_log_position() const {
+  return checkpoint_ ? checkpoint_->history().last_position() - 1 : 0;
 }
 
 Status LostStore::replay_manifest() {
@@ -148,13 +171,12 @@ Status LostStore::copy_ranges(const std::vector<ChunkRange>& ranges, archive::Ar
 
 Status LostStore::copy_recent_records(archive::Archive& target, std::size_t thread_count,
                                       const std::function<Status()>& check_target) const {
-  // The log also reads the checkpoint's last record, if it restarts during the restore.
-  const LogPosition log_position = checkpoint_ ? checkpoint_->history().last_position() - 1 : 0;
+  const LogPosition log_position = get_log_position();
   const LogPosition serving_position =
       std::min(log_position, archive::find_serving_position(manifest_));
   const LogPosition replay_position =
       std::min(log_position, manifest::find_replay_position(manifest_));
-  std::vector<ChunkRange> ranges = records_->list_ranges();
+  std::vector<ChunkRange> ranges = records_->list_ranges(get_expired_position());
   std::erase_if(ranges, [&](ChunkRange range) { return range.last_position < replay_position; });
   // The cluster can serve without records that only builders read. copy_history reports those.
   return copy_ranges(
@@ -165,8 +187,8 @@ Status LostStore::copy_recent_records(archive::Archive& target, std::size_t thre
 
 Status LostStore::copy_history(archive::Archive& target, std::size_t thread_count) const {
   RETURN_IF_ERROR(target.refresh_listing());
-  const std::vector<ChunkRange> gaps = target.list_gaps(get_position());
-  std::vector<ChunkRange> ranges = records_->list_ranges();
+  const std::vector<ChunkRange> gaps = target.list_gaps(get_position(), get_expired_position());
+  std::vector<ChunkRange> ranges = records_->list_ranges(get_expired_position());
   std::erase_if(ranges, [&](ChunkRange range) {
     const auto gap =
         std::ranges::upper_bound(gaps, range.after_position, {}, &ChunkRange::last_position);

@@ -25,8 +25,8 @@ class LostStore {
   // `check_target` runs before each write, on any of the threads.
   Status copy_recent_records(archive::Archive& target, std::size_t thread_count,
                              const std::function<Status()>& check_target) const;
-  // Stores all records that the listing of `target` lacks. If the store lacks some too, stores the
-  // others and returns kDataLoss.
+  // Stores all retained records that the listing of `target` lacks. If the store lacks some too,
+  // stores the others and returns kDataLoss.
   Status copy_history(archive::Archive& target, std::size_t thread_count) const;
 
  private:
@@ -34,6 +34,14 @@ class LostStore {
       : store_(std::move(store)), records_(std::move(records)) {}
 
   Status select_checkpoint();
+  // Returns `error` of replay_manifest, unless its cause is that records have expired.
+  Status explain_replay_error(Status error) const;
+  // The restored log reads the records after this position to start.
+  LogPosition get_log_position() const;
+  // The restored cluster needs no record up to this position.
+  LogPosition get_expired_position() const {
+    return std::min(get_log_position(), manifest_.expired_position());
+  }
   // Sets the manifest and the time, and rounds the position down to the end of a record.
   Status replay_manifest();
   Status copy_ranges(const std::vector<archive::ChunkRange>& ranges, archive::Archive& target,

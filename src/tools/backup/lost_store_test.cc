@@ -92,7 +92,8 @@ class LostStoreTest : public testing::Test {
     RETURN_IF_ERROR(lost->copy_recent_records(target, 2, absl::OkStatus));
     RETURN_IF_ERROR(lost->copy_history(target, 2));
     std::vector<ImageId> image_ids;
-    for (LogPosition position = 0; position < lost->get_position();) {
+    for (LogPosition position = lost->get_manifest().expired_position();
+         position < lost->get_position();) {
       ASSIGN_OR_RETURN(const auto chunk, target.load_chunk_at(position + 1));
       for (const pb::Record& record : chunk->records()) {
         if (record.write().has_upload_images())
@@ -355,6 +356,66 @@ TEST_F(LostStoreTest, BackupIsContinuedOnlyByItsOwnHistory) {
   successor.upload_and_flush(300, 2);
   EXPECT_THAT(get_message(find_end_position({}).status()),
               HasSubstr("has given up the backup's record"));
+}
+
+// Has chunks for 12 uploads, the first 6 of which a snapshot reflects. A checkpoint counts.
+class ExpiredStoreTest : public LostStoreTest {
+ protected:
+  static constexpr LogPosition kExpiredPosition = 20;
+
+  ExpiredStoreTest() {
+    leader.upload_and_flush(100, 6);
+    leader.update_manifest([](pb::Manifest& next) {
+      pb::Segment& snapshot = *next.mutable_hot()->mutable_partitions(0)->mutable_segments(0);
+      snapshot.set_id(next.last_id());
+      snapshot.set_through_position(kExpiredPosition);
+      snapshot.set_reflected_position(kExpiredPosition);
+    });
+    leader.upload_and_flush(200, 6);
+    EXPECT_OK(leader.log.run_archiver());
+    EXPECT_OK(leader.write_checkpoint());
+    leader.update_manifest([](pb::Manifest& next) { next.set_expired_position(kExpiredPosition); });
+  }
+
+  bool has_first_chunk() { return !list_files("log/chunks/00000000000000000001-").empty(); }
+};
+
+TEST_F(ExpiredStoreTest, ChunksAreDeletedOnceACheckpointWithTheirExpiryCounts) {
+  ASSERT_OK(leader.write_checkpoint());
+  EXPECT_THAT(restore_image_ids().value(), SizeIs(12));
+  ASSERT_OK(leader.write_tail());
+  ASSERT_OK(leader.write_checkpoint(0s));
+  ASSERT_OK(leader.log.run_archiver());
+  EXPECT_FALSE(has_first_chunk());
+  EXPECT_EQ(leader.log.archiver->get_missing_position_count(), 0);
+  EXPECT_THAT(restore_image_ids().value(), testing::Each(200));
+  EXPECT_THAT(restore_image_ids().value(), SizeIs(6));
+  EXPECT_THAT(get_message(restore_image_ids(kExpiredPosition).status()),
+              HasSubstr("only the positions from 40 on"));
+  flip_file_byte(list_files(archive::kCheckpointKeyPrefix).at(1), 20);
+  EXPECT_THAT(get_message(restore_image_ids().status()), HasSubstr("restore a backup"));
+}
+
+TEST_F(ExpiredStoreTest, LeaderWithoutAQuorumDeletesNoChunk) {
+  leader.log.has_leader = false;
+  ASSERT_OK(leader.write_tail());
+  ASSERT_OK(leader.write_checkpoint());
+  EXPECT_TRUE(has_first_chunk());
+  leader.log.has_leader = true;
+  ASSERT_OK(leader.write_checkpoint(0s));
+  EXPECT_FALSE(has_first_chunk());
+}
+
+TEST_F(ExpiredStoreTest, LaggingReplicaNeitherReportsNorArchivesExpiredRecords) {
+  ASSERT_OK(leader.write_tail());
+  ASSERT_OK(leader.write_checkpoint());
+  log::ScriptedReplica follower(store);
+  follower.upload_images(100, 6);
+  follower.status.is_leader = false;
+  follower.status.first_index = follower.status.max_first_index = 5;
+  EXPECT_THAT(get_message(follower.run_archiver()), HasSubstr("has expired"));
+  EXPECT_EQ(follower.archiver->get_missing_position_count(), 0);
+  EXPECT_FALSE(has_first_chunk());
 }
 
 TEST_F(LostStoreTest, OutdatedCopyOfTheStoreIsLeftUnchanged) {

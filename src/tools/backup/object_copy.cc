@@ -39,9 +39,9 @@ Status copy_verified_object(store::ObjectStore& source, store::ObjectStore& targ
       object.key(), expected, file,
       std::bind_front(&store::ObjectStore::get_object_range, &source, object.key())));
   RETURN_IF_ERROR(checks.check_target());
-  ASSIGN_OR_RETURN(
-      const store::ObjectDigest uploaded,
-      target.upload_file(object.key(), fmt::format("/proc/self/fd/{}", file.get_descriptor())));
+  ASSIGN_OR_RETURN(const store::ObjectDigest uploaded,
+                   target.upload_file(checks.format_target_key(object.key()),
+                                      fmt::format("/proc/self/fd/{}", file.get_descriptor())));
   if (uploaded == expected) return {};
   return make_error(StatusCode::kDataLoss, "temporary file changed: path={}", path.string());
 }

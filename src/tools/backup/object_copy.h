@@ -8,11 +8,13 @@
 
 namespace kestrel::backup {
 
-// Both functions run concurrently on several threads.
+// The functions run concurrently on several threads.
 struct CopyChecks {
   std::function<Status(const std::string& key, std::string_view bytes)> verify_row_file = {};
   // Runs immediately before each write to the target.
   std::function<Status()> check_target;
+  // For the objects with a size.
+  std::function<std::string(const std::string& key)> format_target_key = std::identity();
 };
 
 // Copies several objects at a time, and writes none before it is verified. An object with a size

@@ -1,6 +1,7 @@
 #include "tools/backup/restore.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -11,6 +12,7 @@
 #include "cluster/ownership/log_permit.h"
 #include "tools/backup/backup_series.h"
 #include "tools/backup/build_objects.h"
+#include "tools/backup/log_objects.h"
 #include "tools/backup/lost_store.h"
 #include "tools/backup/object_copy.h"
 #include "tools/backup/target_checks.h"
@@ -142,7 +144,9 @@ Result<pb::BackupDescriptor> copy_backup(const std::shared_ptr<OwnedStore>& targ
   if (options.archive) {
     ASSIGN_OR_RETURN(continuation, open_continuation(source, backup, options));
   }
-  const pb::BackupDescriptor& descriptor = continuation ? continuation->get_descriptor() : backup;
+  pb::BackupDescriptor descriptor = continuation ? continuation->get_descriptor() : backup;
+  for (pb::ObjectReference& object : *descriptor.mutable_objects())
+    object.set_key(format_restored_key(object.key()));
   RETURN_IF_ERROR(mark_restore_begun(*target));
   RETURN_IF_ERROR(continuation ? check_no_unclaimed_chunks(*target, descriptor)
                                : check_no_other_chunks(*target, descriptor));
@@ -150,8 +154,10 @@ Result<pb::BackupDescriptor> copy_backup(const std::shared_ptr<OwnedStore>& targ
   RETURN_IF_ERROR(check_target());
   archive::Archive archive(target);
   if (continuation) RETURN_IF_ERROR(continuation->copy_records(archive, check_target));
-  std::vector objects(descriptor.objects().begin(), descriptor.objects().end());
-  RETURN_IF_ERROR(copy_objects(source, *target, objects, {.check_target = check_target}));
+  std::vector objects(backup.objects().begin(), backup.objects().end());
+  RETURN_IF_ERROR(
+      copy_objects(source, *target, objects,
+                   {.check_target = check_target, .format_target_key = format_restored_key}));
   RETURN_IF_ERROR(permit_start(*target, descriptor, descriptor));
   options.on_ready(descriptor);
   return descriptor;
@@ -198,6 +204,7 @@ class StoreRestore {
   }
 
   Status copy_history() {
+    spdlog::info("the cluster may start now, while this command copies the older records");
     const Status status = lost_->copy_history(archive_, kRecordCopyThreadCount);
     return make_error(status.code(),
                       "the cluster may run, but backups and imports need the older records too; "

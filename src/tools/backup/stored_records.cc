@@ -143,10 +143,10 @@ Status StoredRecords::visit_records(ChunkRange range, const RecordVisitor& visit
   return {};
 }
 
-std::vector<ChunkRange> StoredRecords::list_ranges() const {
+std::vector<ChunkRange> StoredRecords::list_ranges(LogPosition after_position) const {
   std::vector<ChunkRange> ranges;
-  LogPosition position = 0;
-  for (const ChunkRange chunk : archive_.list_overlapping_chunks({get_position(), 0})) {
+  LogPosition position = after_position;
+  for (const ChunkRange chunk : archive_.list_overlapping_chunks({get_position(), position})) {
     if (chunk.last_position == position || chunk.last_position >= get_position()) continue;
     ranges.push_back({chunk.last_position, position});
     position = chunk.last_position;

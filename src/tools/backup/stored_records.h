@@ -35,8 +35,8 @@ class StoredRecords {
   // Visits, in order, the records that end within `range` and the positions that the store lacks.
   Status visit_records(archive::ChunkRange range, const RecordVisitor& visit_record,
                        const GapVisitor& visit_gap = refuse_gap) const;
-  // Divides the history at the ends of the store's chunks.
-  std::vector<archive::ChunkRange> list_ranges() const;
+  // Divides the history after `after_position` at the ends of the store's chunks.
+  std::vector<archive::ChunkRange> list_ranges(LogPosition after_position) const;
 
  private:
   explicit StoredRecords(std::shared_ptr<store::ObjectStore> store)

@@ -26,7 +26,8 @@ Status check_store_unused(store::ObjectStore& store) {
 
 Result<ObjectSizes> list_object_sizes(store::ObjectStore& store) {
   ObjectSizes sizes;
-  for (const char* prefix : {manifest::kBuildKeyPrefix, archive::kChunkKeyPrefix}) {
+  for (const char* prefix :
+       {manifest::kBuildKeyPrefix, archive::kChunkKeyPrefix, archive::kRestoredPartKeyPrefix}) {
     ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
     for (const store::ObjectInfo& object : objects) sizes[object.key] = object.size_bytes;
   }

@@ -42,8 +42,6 @@ void report_restored_state(const pb::BackupDescriptor& descriptor) {
   std::fflush(stdout);
   fmt::print(stderr,
              "Only the new admin key works until `kestrel key enable` enables the others.\n");
-  if (descriptor.has_checkpoint())
-    fmt::print(stderr, "The cluster may start now, while this command copies the older records.\n");
 }
 
 Result<TimeMs> parse_restore_time(const std::string& text) {

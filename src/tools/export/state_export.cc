@@ -203,6 +203,7 @@ Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& cl
       pinned.manifest().unused_position_count() != state.manifest->unused_position_count()) {
     return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
   }
+  if (state.position < pinned.manifest().expired_position()) return std::nullopt;
   ListingChanges changes;
   bool has_imported_versions = false;
   const auto apply_record = [&](const pb::Record& record) {

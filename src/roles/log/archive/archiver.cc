@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "cluster/archive/checkpoint.h"
 #include "cluster/record/redaction.h"
 #include "roles/log/archive/commit_marker.h"
 
@@ -30,8 +31,11 @@ Archiver::Archiver(config::Settings settings, const LogStateMachine& state_machi
 
 Result<bool> Archiver::run_step(Clock::time_point now) {
   status_ = replica_.get_status();
-  applied_position_ = state_machine_.get_summary().state.position;
+  const LogState state = state_machine_.get_summary().state;
+  applied_position_ = state.position;
+  expired_position_ = state.manifest->expired_position();
   ASSIGN_OR_RETURN(trimmed_position_, find_local_trimmed_position());
+  trimmed_position_ = std::max(trimmed_position_, expired_position_);
   max_trimmed_position_ = find_trimmed_position(status_.max_first_index);
   if (status_.is_recovering) return false;
   if (!status_.is_leader && !settings_.log_trim && max_trimmed_position_ == 0 &&
@@ -90,6 +94,13 @@ Status Archiver::check_store() {
   return status;
 }
 
+Status Archiver::check_not_expired(LogPosition position) {
+  ASSIGN_OR_RETURN(const auto checkpoint, archive::read_last_checkpoint(archive_.get_store()));
+  if (position > checkpoint.manifest().expired_position()) return {};
+  return make_error(StatusCode::kUnavailable, "position={} has expired after applied_position={}",
+                    position, applied_position_);
+}
+
 // Counts the gaps in the trimmed positions, and makes archiving resume at the first other gap.
 Status Archiver::check_listing() {
   RETURN_IF_ERROR(check_store());
@@ -97,7 +108,8 @@ Status Archiver::check_listing() {
   // Records that only seemed to be trimmed were skipped without a comparison.
   if (trimmed_position_ < checked_position_) archived_position_ = trimmed_position_;
   LogPosition resume_position = std::max<LogPosition>(archived_position_, trimmed_position_);
-  const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position);
+  const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position, expired_position_);
+  if (!gaps.empty()) RETURN_IF_ERROR(check_not_expired(gaps.front().after_position + 1));
   std::uint64_t missing_count = 0;
   for (const ChunkRange gap : gaps) {
     if (gap.after_position < trimmed_position_) {
@@ -126,7 +138,8 @@ void Archiver::set_archived_position(LogPosition position) {
   const replica::EntryIndex first_index =
       state_machine_.get_index().find_first_required_entry(position, status_.applied_index);
   // `position` is not archived if it ends a gap in the trimmed records.
-  const bool is_archived = may_trim_ && !archive_.list_chunks_at(position).empty();
+  const bool is_expired = position > 0 && position == expired_position_;
+  const bool is_archived = may_trim_ && (is_expired || !archive_.list_chunks_at(position).empty());
   replica_.trim_prefix(is_archived ? first_index - 1 : 0);
 }
 
@@ -272,6 +285,7 @@ Result<pb::RecordList> Archiver::build_chunk(LogPosition after_position,
 
 Result<bool> Archiver::verify_chunk(ChunkRange range) {
   const Result<pb::RecordList> stored = archive_.read_chunk(range);
+  if (absl::IsNotFound(stored.status())) RETURN_IF_ERROR(check_not_expired(range.last_position));
   // After an I/O error the chunk may be intact, but replacing it with equal records loses nothing.
   const bool is_unreadable = absl::IsUnknown(stored.status());
   if (!stored.ok() && !is_unreadable && !absl::IsDataLoss(stored.status()) &&
@@ -313,10 +327,10 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
 }
 
 Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
-  ASSIGN_OR_RETURN(
-      pb::RecordList chunk,
-      build_chunk(range.after_position, std::min(range.last_position, trimmed_position_),
-                  std::numeric_limits<std::size_t>::max()));
+  ASSIGN_OR_RETURN(pb::RecordList chunk,
+                   build_chunk(std::max(range.after_position, expired_position_),
+                               std::min(range.last_position, trimmed_position_),
+                               std::numeric_limits<std::size_t>::max()));
   chunk.MergeFrom(local);
   RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
   RETURN_IF_ERROR(check_store());
@@ -333,20 +347,24 @@ Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
 }
 
 Status Archiver::verify_suspect_chunks(bool includes_damaged_chunks) {
-  std::erase_if(damaged_ranges_, [&](ChunkRange range) { return !archive_.has_chunk(range); });
+  const auto is_obsolete = [&](ChunkRange range) {
+    return range.last_position <= expired_position_ || !archive_.has_chunk(range);
+  };
+  std::erase_if(damaged_ranges_, is_obsolete);
   damaged_chunk_count_ = damaged_ranges_.size();
   std::set<ChunkRange> ranges = archive_.take_rejected_chunks();
   ranges.insert(damaged_ranges_.begin(), damaged_ranges_.end());
   for (const ChunkRange range : ranges) {
     const bool is_due = includes_damaged_chunks || !damaged_ranges_.contains(range);
-    if (!is_due || !archive_.has_chunk(range) || range.last_position > applied_position_) continue;
+    if (!is_due || is_obsolete(range) || range.last_position > applied_position_) continue;
     RETURN_IF_ERROR(verify_chunk(range).status());
   }
   return {};
 }
 
 Status Archiver::scrub_next_chunk() {
-  const std::optional<ChunkRange> range = archive_.find_next_chunk(scrubbed_range_);
+  const std::optional<ChunkRange> range = archive_.find_next_chunk(
+      std::max(scrubbed_range_, ChunkRange{expired_position_, UINT64_MAX}));
   if (!range || range->last_position > applied_position_) {
     scrubbed_range_ = {};
     return {};

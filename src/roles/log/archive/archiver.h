@@ -15,7 +15,8 @@ namespace kestrel::log {
 // The leader writes and scrubs chunks. With log.trim, each replica trims only what it has itself
 // read back from the store and compared with its own records. Records that a replica lacks are not
 // assumed to be archived: the listing is checked, and a gap is filled by any replica that holds its
-// records, or else reported. Used by one thread, except for the getters and request_chunk.
+// records, or else reported. Expired records are trimmed without that, and never archived again.
+// Used by one thread, except for the getters and request_chunk.
 //
 // A replica that a forced recovery left out may still reach the store. New chunks therefore replace
 // no object, and only a replica that is in contact with a leader repairs one. An outdated copy of
@@ -48,6 +49,8 @@ class Archiver {
   LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
   Result<LogPosition> find_local_trimmed_position();
   Status check_store();
+  // Returns kUnavailable if `position` has expired, which this replica has yet to apply.
+  Status check_not_expired(LogPosition position);
   Status check_listing();
   void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;
@@ -77,7 +80,8 @@ class Archiver {
   // Sampled at the start of each step.
   replica::ReplicaStatus status_;
   LogPosition applied_position_ = 0;
-  LogPosition trimmed_position_ = 0;
+  LogPosition expired_position_ = 0;
+  LogPosition trimmed_position_ = 0;  // Expired records count as trimmed.
   // The highest trimmed position of any replica.
   LogPosition max_trimmed_position_ = 0;
   // The first_index for which trimmed_position_ was read from a partly trimmed block.

@@ -11,13 +11,31 @@ constexpr std::chrono::seconds kMaxCheckpointAge{60};
 // Checkpoints take at most 4 MB/s of the store, on average.
 constexpr std::uint64_t kCheckpointBytesPerMs = 4000;
 constexpr std::chrono::milliseconds kMinCheckpointInterval{1000};
+// More deletions in one step would delay the next checkpoint.
+constexpr std::size_t kMaxExpiredDeletionCount = 500;
+
+// The tail writer does not know the objects that a deposed leader has written late.
+Result<std::vector<std::string>> list_expired_keys(const std::shared_ptr<store::ObjectStore>& store,
+                                                   LogPosition expired_position) {
+  archive::Archive chunks(store);
+  RETURN_IF_ERROR(chunks.refresh_listing());
+  ASSIGN_OR_RETURN(const std::set<archive::TailKey> tail_keys, archive::list_tail_keys(*store));
+  std::vector<std::string> keys;
+  const auto add_key = [&](archive::ChunkRange range, std::string key) {
+    if (range.last_position <= expired_position) keys.push_back(std::move(key));
+  };
+  for (const archive::ChunkRange range : chunks.list_overlapping_chunks({expired_position, 0}))
+    add_key(range, range.get_key());
+  for (const archive::TailKey& key : tail_keys) add_key(key.range, key.get_key());
+  return keys;
+}
 
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(config::Settings settings, const LogStateMachine& state_machine,
                                    Capture capture, const replica::Replica& replica,
                                    std::shared_ptr<store::ObjectStore> store,
-                                   const TailWriter& tail_writer, std::size_t part_bytes)
+                                   TailWriter& tail_writer, std::size_t part_bytes)
     : settings_(std::move(settings)),
       state_machine_(state_machine),
       capture_(std::move(capture)),
@@ -42,8 +60,11 @@ Status CheckpointWriter::run_step(Clock::time_point now, const std::stop_token& 
     RETURN_IF_ERROR(write_status_);
   }
   if (candidate_) return stored_position >= candidate_->position ? promote_candidate() : Status();
-  if (!counting || now < next_scrub_time_) return {};
+  if (!counting) return {};
+  if (now < next_scrub_time_) return delete_expired_objects(*counting);
   next_scrub_time_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
+  // A lagging replica, or a late put, may have archived expired records again.
+  has_expired_objects_ = counting->needs.expired_position() > 0;
   Status result = scrub_checkpoint(*counting);
   if (!result.ok() && !absl::IsUnavailable(result)) set_counting_checkpoint(nullptr);
   return result;
@@ -135,8 +156,26 @@ Status CheckpointWriter::write_candidate(std::uint64_t term, Clock::time_point n
 Status CheckpointWriter::promote_candidate() {
   RETURN_IF_ERROR(check_store_is_current(*store_, replica_.get_status()));
   const std::string key = candidate_->key;
-  set_counting_checkpoint(std::exchange(candidate_, nullptr));
-  return archive::delete_earlier_checkpoints(*store_, key);
+  const auto counting = std::exchange(candidate_, nullptr);
+  set_counting_checkpoint(counting);
+  has_expired_objects_ = counting->needs.expired_position() > 0;
+  RETURN_IF_ERROR(archive::delete_earlier_checkpoints(*store_, key));
+  tail_writer_.expire_records(counting->needs.expired_position());
+  return delete_expired_objects(*counting);
+}
+
+Status CheckpointWriter::delete_expired_objects(const StoredCheckpoint& checkpoint) {
+  if (!has_expired_objects_) return {};
+  RETURN_IF_ERROR(check_store_is_current(*store_, replica_.get_status()));
+  ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                   list_expired_keys(store_, checkpoint.needs.expired_position()));
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    // After a forced recovery without this replica, the positions may stand for other records.
+    if (index == kMaxExpiredDeletionCount || !replica_.is_current()) return {};
+    RETURN_IF_ERROR(store_->delete_object(keys[index]));
+  }
+  has_expired_objects_ = false;
+  return {};
 }
 
 Status CheckpointWriter::scrub_checkpoint(const StoredCheckpoint& checkpoint) {

@@ -11,6 +11,7 @@ namespace kestrel::log {
 //
 // A checkpoint *counts* once it was read back and the head has reached its position. Only then are
 // the earlier ones deleted, and may garbage collection delete the builds that only those need.
+// The records up to its manifest's expired_position then leave the store.
 // Used by one thread, except for the getters.
 class CheckpointWriter {
  public:
@@ -19,8 +20,7 @@ class CheckpointWriter {
 
   CheckpointWriter(config::Settings settings, const LogStateMachine& state_machine, Capture capture,
                    const replica::Replica& replica, std::shared_ptr<store::ObjectStore> store,
-                   const TailWriter& tail_writer,
-                   std::size_t part_bytes = archive::kCheckpointPartBytes);
+                   TailWriter& tail_writer, std::size_t part_bytes = archive::kCheckpointPartBytes);
 
   // Blocks on the store. A stop request ends a long write with kCancelled.
   Status run_step(Clock::time_point now, const std::stop_token& stop_token = {});
@@ -48,6 +48,8 @@ class CheckpointWriter {
   Status write_candidate(std::uint64_t term, Clock::time_point now,
                          const std::stop_token& stop_token);
   Status promote_candidate();
+  // Deletes a limited number, and clears has_expired_objects_ after the last.
+  Status delete_expired_objects(const StoredCheckpoint& checkpoint);
   // Reads the checkpoint and one of its parts.
   Status scrub_checkpoint(const StoredCheckpoint& checkpoint);
 
@@ -56,7 +58,7 @@ class CheckpointWriter {
   const Capture capture_;
   const replica::Replica& replica_;
   const std::shared_ptr<store::ObjectStore> store_;
-  const TailWriter& tail_writer_;
+  TailWriter& tail_writer_;
   const std::size_t part_bytes_;
 
   // Verified, but ahead of the head.
@@ -66,6 +68,7 @@ class CheckpointWriter {
   Status write_status_;  // Of the last write. run_step returns its error until the next one.
   Deadline next_scrub_time_;
   std::size_t scrub_count_ = 0;
+  bool has_expired_objects_ = false;
   // The last manifest that was found to have the needs of the checkpoint that counts.
   std::shared_ptr<const pb::Manifest> compared_manifest_;
 

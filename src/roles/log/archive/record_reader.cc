@@ -204,13 +204,13 @@ Result<std::optional<archive::RecordConflict>> RecordReader::find_conflict(
 }
 
 Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,
-                                                       LogPosition applied_position) const {
+                                                       archive::ChunkRange retained) const {
   const RecordIndex::Block block = index_.find_block_by_time(time_ms);
-  if (!block) return applied_position;
-  LogPosition position = block->previous_position();
+  if (!block) return retained.last_position;
+  LogPosition position = std::max(block->previous_position(), retained.after_position);
   // No block describes the records of a restored checkpoint, so they are bisected.
   if (block->previous_time_ms() >= time_ms) {
-    LogPosition end_position = std::exchange(position, 0);
+    LogPosition end_position = std::exchange(position, retained.after_position);
     while (position < end_position) {
       ASSIGN_OR_RETURN(const auto records, read_records(std::midpoint(position, end_position)));
       if (records.front().time_ms() < time_ms) {
@@ -224,7 +224,7 @@ Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,
   while (true) {
     ASSIGN_OR_RETURN(const std::vector<pb::Record> records, read_records(position));
     for (const pb::Record& record : records) {
-      if (record.time_ms() >= time_ms) return std::min(position, applied_position);
+      if (record.time_ms() >= time_ms) return std::min(position, retained.last_position);
       position = record.last_position();
     }
   }

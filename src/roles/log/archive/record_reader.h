@@ -28,8 +28,9 @@ class RecordReader {
   // Like read_local_records, but a corrupt entry only ends the result, which may then be empty.
   Result<std::vector<pb::Record>> read_records_before_damage(LogPosition after_position) const;
 
-  // Returns the last position of the last record before `time_ms`, at most `applied_position`.
-  Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
+  // Returns the last position of the last record before `time_ms`, or the nearer bound of
+  // `retained`, which are the applied positions that have not expired.
+  Result<LogPosition> find_position_before(TimeMs time_ms, archive::ChunkRange retained) const;
 
   // See Archive::find_conflict. Only records without a term can conflict.
   Result<std::optional<archive::RecordConflict>> find_conflict(const pb::RecordList& chunk,

@@ -42,6 +42,8 @@ Result<bool> TailWriter::run_step(Clock::time_point now) {
     RETURN_IF_ERROR(archive_.check_log_id(status.log_id, status.is_upgraded_log));
     ASSIGN_OR_RETURN(session_, begin_session(summary.state, now));
     session_->term = status.term;
+    session_->covered_position =
+        std::max(session_->covered_position, summary.state.manifest->expired_position());
   }
   Result<bool> is_behind = advance_session(*session_, summary.state.position, now);
   if (absl::IsFailedPrecondition(is_behind.status())) {
@@ -165,7 +167,8 @@ bool TailWriter::verify_next_chunk(Session& session, LogPosition applied_positio
   LogPosition first_position = session.covered_position;
   for (const archive::TailKey& key : session.keys)
     first_position = std::min(first_position, key.range.after_position);
-  session.chunked_position = std::max(session.chunked_position, first_position);
+  session.chunked_position =
+      std::max({session.chunked_position, first_position, expired_position_.load()});
   if (now < session.next_chunk_read_time) return false;
   const auto matches_index =
       std::bind_front(&RecordIndex::matches_record, &state_machine_.get_index());

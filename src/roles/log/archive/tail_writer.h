@@ -11,7 +11,7 @@ namespace kestrel::log {
 //
 // Invariant: the store holds every record of the head's history that a restore needs, in a tail
 // object or a chunk that was read back. A tail object is deleted only once such chunks hold its
-// positions, and the head never is. Used by one thread, except for get_stored_position.
+// positions or those have expired, and the head never is. Only run_step is not thread-safe.
 class TailWriter {
  public:
   static constexpr std::chrono::milliseconds kStepInterval{200};
@@ -22,6 +22,9 @@ class TailWriter {
 
   // Blocks on the store. Returns true if the head still lacks more records than one object holds.
   Result<bool> run_step(Clock::time_point now);
+
+  // Permits the deletion of the tail objects up to `position` without a chunk.
+  void expire_records(LogPosition position) { expired_position_ = position; }
 
   // The position of the last head that this replica wrote as the leader of `term`, or 0.
   LogPosition get_stored_position(std::uint64_t term) const;
@@ -34,7 +37,7 @@ class TailWriter {
     LogPosition covered_position = 0;
     // A session without an earlier head may begin here, if earlier records are lost.
     LogPosition max_start_position = 0;
-    // Up to here, the records that tail objects may hold are also in verified chunks.
+    // Up to here, the records that tail objects may hold are also in verified chunks, or expired.
     LogPosition chunked_position = 0;
     std::set<archive::TailKey> keys;       // Includes those of failed writes.
     std::optional<archive::TailKey> head;  // Once this session has written one.
@@ -64,6 +67,7 @@ class TailWriter {
   Archiver& archiver_;
   const RecordReader reader_;
   std::optional<Session> session_;
+  std::atomic<LogPosition> expired_position_ = 0;
 
   mutable Mutex mutex_;
   archive::TailKey published_head_ ABSL_GUARDED_BY(mutex_);

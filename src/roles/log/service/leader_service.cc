@@ -160,8 +160,10 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
       server, log_methods::kFindPosition,
       [this](auto& request, const ReadConfirmation&, const LogState& state, auto& respond) {
         workers_.submit_request(respond, [=, this]() -> Result<pb::FindPositionResponse> {
-          ASSIGN_OR_RETURN(const LogPosition position,
-                           reader_.find_position_before(request.time_ms(), state.position));
+          ASSIGN_OR_RETURN(
+              const LogPosition position,
+              reader_.find_position_before(request.time_ms(),
+                                           {state.position, state.manifest->expired_position()}));
           pb::FindPositionResponse response;
           response.set_position(position);
           return response;

@@ -75,8 +75,13 @@ Status ReadService::check_serving() const {
 void ReadService::read_records(const pb::ReadRecordsRequest& request,
                                const TailCache::Responder& respond) {
   if (const Status status = check_serving(); !status.ok()) return respond(status);
-  VectorSelection selection =
-      selector_.select_vectors(request, state_machine_.get_summary().state.manifest);
+  const auto manifest = state_machine_.get_summary().state.manifest;
+  if (request.after_position() < manifest->expired_position()) {
+    return respond(make_error(StatusCode::kOutOfRange,
+                              "position={} is older than log.retention_days: expired_position={}",
+                              request.after_position() + 1, manifest->expired_position()));
+  }
+  VectorSelection selection = selector_.select_vectors(request, manifest);
   tail_cache_.read_records(request, std::move(selection), [this, request, respond](auto response) {
     if (response.ok()) {
       response->set_is_current(replica_.is_current());

@@ -158,6 +158,7 @@ std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
           : make_rejection(pb::APPEND_OUTCOME_INVALID, "malformed command");
   index_.add_entry(entry, previous, *entry_records_, std::exchange(entry_edit_, {}));
   publish_changes();
+  index_.expire_blocks(state_.manifest->expired_position());
   response.set_log_time_ms(entry.time_ms);
   response.set_entry_index(entry.index);
   return response.SerializeAsString();

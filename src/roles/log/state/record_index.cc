@@ -234,6 +234,14 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   }
 }
 
+void RecordIndex::expire_blocks(LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  if (blocks_.empty() || blocks_.front()->last_position() > position) return;
+  const auto end = std::ranges::upper_bound(blocks_, position, {}, &pb::IndexBlock::last_position);
+  restored_history_ = archive::truncate_history(history_, end[-1]->last_position());
+  blocks_.erase(blocks_.begin(), end);
+}
+
 bool RecordIndex::fits_last_block(replica::EntryIndex entry_index) const {
   return !blocks_.empty() && blocks_.back()->command_bytes() < kMaxBlockBytes &&
          entry_index < blocks_.back()->first_entry_index() + max_block_entry_count_;

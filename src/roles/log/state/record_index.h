@@ -62,6 +62,10 @@ class RecordIndex {
   void add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
                  std::span<const pb::Record> records, pb::EntryEdit edit = {});
 
+  // Removes the blocks that end at or before `position`, which must precede the last record's end.
+  // Their records are then known only by their terms, like those of a restored checkpoint.
+  void expire_blocks(LogPosition position);
+
   // Each returns the first block that ends at or after the argument, or nullptr.
   Block find_block_by_position(LogPosition position) const;
   Block find_block_by_time(TimeMs time_ms) const;
@@ -87,7 +91,8 @@ class RecordIndex {
   void set_erasures(record::ErasureSet erasures);
 
   SnapshotPart capture_snapshot() const;
-  // `restored_history` is that of the checkpoint that the log began with. It has no blocks.
+  // `restored_history` has the records before the first block: those of the checkpoint that the
+  // log began with, and expired ones.
   void replace_blocks(std::vector<pb::IndexBlock> blocks, std::uint64_t uploaded_image_count,
                       pb::RecordHistory restored_history = {});
 
