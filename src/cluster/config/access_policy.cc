@@ -30,6 +30,7 @@ struct MethodRule {
 constexpr MethodRule kMethodRules[] = {
     {"search.Read", kGateway | kOperator, kSearchNodes},  // `kestrel import --append` lists IDs.
     {"search.", kGateway, kSearchNodes},
+    {"peer.", kSearchNodes, kSearchNodes},
     {"replica.", kLog, kLog},
     {"log.Confirm", kNodes | kOperator, kLog},
     {"log.Describe", kNodes | kOperator, kLog},

@@ -18,6 +18,8 @@ TEST(AccessPolicyTest, EachServiceHasItsOwnCallersAndServers) {
   EXPECT_EQ(list_roles(policy.may_call, "search.Read"), "admin gateway");
   EXPECT_EQ(list_roles(policy.may_call, "search.CancelRead"), "gateway");
   EXPECT_EQ(list_roles(policy.may_serve, "search.Read"), "hot cold");
+  EXPECT_EQ(list_roles(policy.may_call, "peer.ReadFile"), "hot cold");
+  EXPECT_EQ(list_roles(policy.may_serve, "peer.ReadFile"), "hot cold");
   EXPECT_EQ(list_roles(policy.may_call, "replica.Deliver"), "log");
   EXPECT_EQ(list_roles(policy.may_serve, "replica.Deliver"), "log");
   EXPECT_EQ(list_roles(policy.may_call, "log.Heartbeat"),

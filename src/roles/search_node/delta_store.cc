@@ -71,10 +71,19 @@ Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
   if (table_.get_state().applied_position - after_position <= options_.delta_interval) {
     return absl::NotFoundError("the log is short");
   }
-  const Result<std::string> bytes =
-      read_optional_object(options_.store, delta::make_delta_key(snapshot, after_position));
-  if (bytes.ok()) write_file(path, *bytes).IgnoreError();
-  return decode_bytes(bytes);
+  Result<delta::HotDelta> delta;
+  RETURN_IF_ERROR(cache_.fetch_small_file(
+      snapshot, path,
+      [&] {
+        return read_optional_object(options_.store,
+                                    delta::make_delta_key(snapshot, after_position));
+      },
+      [&](std::string_view bytes) {
+        delta = delta::decode_delta(bytes);
+        if (delta.ok()) write_file(path, bytes).IgnoreError();
+        return delta.status();
+      }));
+  return delta;
 }
 
 Path DeltaStore::get_path(const pb::Segment& snapshot, LogPosition after_position) const {

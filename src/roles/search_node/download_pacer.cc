@@ -48,17 +48,16 @@ Clock::time_point DownloadPacer::reserve_bytes(std::uint64_t size_bytes, Clock::
   return start_time;
 }
 
-Result<std::string> DownloadPacer::read_range(store::ObjectStore& store, const std::string& key,
-                                              std::uint64_t offset, std::uint64_t size_bytes) {
-  if (!is_busy(Clock::now()) || is_urgent(key))
-    return store.get_object_range(key, offset, size_bytes);
+Result<std::string> DownloadPacer::read_range(const store::RangeReader& source,
+                                              const std::string& key, std::uint64_t offset,
+                                              std::uint64_t size_bytes) {
+  if (!is_busy(Clock::now()) || is_urgent(key)) return source(offset, size_bytes);
   std::string bytes;
   bytes.reserve(size_bytes);
   for (std::uint64_t begin = 0; begin < size_bytes; begin += kRequestBytes) {
     const std::uint64_t request_bytes = std::min(kRequestBytes, size_bytes - begin);
     std::this_thread::sleep_until(reserve_bytes(request_bytes, Clock::now()));
-    ASSIGN_OR_RETURN(const std::string part,
-                     store.get_object_range(key, offset + begin, request_bytes));
+    ASSIGN_OR_RETURN(const std::string part, source(offset + begin, request_bytes));
     bytes += part;
   }
   return bytes;

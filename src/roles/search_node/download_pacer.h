@@ -5,7 +5,7 @@
 
 #include "base/mutex.h"
 #include "base/types.h"
-#include "io/store/object_store.h"
+#include "io/store/file_transfer.h"
 
 namespace kestrel::search_node {
 
@@ -21,8 +21,8 @@ class DownloadPacer {
   // Replaces the objects that searches may be waiting for. Their downloads are not limited, even
   // those that have begun.
   void set_urgent_keys(absl::flat_hash_set<std::string> keys);
-  // Like ObjectStore::get_object_range, but in small, paced requests while the node is busy.
-  Result<std::string> read_range(store::ObjectStore& store, const std::string& key,
+  // Reads the object `key` from `source`, in small, paced requests while the node is busy.
+  Result<std::string> read_range(const store::RangeReader& source, const std::string& key,
                                  std::uint64_t offset, std::uint64_t size_bytes);
 
  private:

@@ -33,7 +33,10 @@ TEST(DownloadPacerTest, PacedReadReturnsTheWholeRange) {
   ASSERT_OK(store->put_object("key", bytes));
   DownloadPacer pacer;
   pacer.record_search_count(1000, Clock::now() + 1h);
-  EXPECT_TRUE(pacer.read_range(*store, "key", 7, 2'500'000).value() == bytes.substr(7, 2'500'000));
+  EXPECT_TRUE(pacer
+                  .read_range(std::bind_front(&store::ObjectStore::get_object_range, store, "key"),
+                              "key", 7, 2'500'000)
+                  .value() == bytes.substr(7, 2'500'000));
 }
 
 TEST(DownloadPacerTest, UrgentObjectDoesNotWait) {
@@ -45,7 +48,11 @@ TEST(DownloadPacerTest, UrgentObjectDoesNotWait) {
   pacer.record_search_count(1000, now + 1h);
   pacer.reserve_bytes(60 * DownloadPacer::kBytesPerSecond, now);
   pacer.set_urgent_keys({"key"});
-  EXPECT_EQ(pacer.read_range(*store, "key", 0, 5).value(), "bytes");
+  EXPECT_EQ(pacer
+                .read_range(std::bind_front(&store::ObjectStore::get_object_range, store, "key"),
+                            "key", 0, 5)
+                .value(),
+            "bytes");
   EXPECT_EQ(pacer.reserve_bytes(1, now), now + 60s);
 }
 

@@ -55,9 +55,13 @@ void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
     return;
   }
   const pb::Segment& descriptor = segment.get_descriptor();
-  if (restore_checkpoint(segment, read_file(cache_.get_checkpoint_path(descriptor))).ok()) return;
-  const Status status = restore_checkpoint(
-      segment, read_optional_object(options_.store, get_checkpoint_key(descriptor)));
+  const Path path = cache_.get_checkpoint_path(descriptor);
+  if (const auto bytes = read_file(path); bytes.ok() && restore_checkpoint(segment, *bytes).ok())
+    return;
+  const Status status = cache_.fetch_small_file(
+      descriptor, path,
+      [&] { return read_optional_object(options_.store, get_checkpoint_key(descriptor)); },
+      [&](std::string_view bytes) { return restore_checkpoint(segment, bytes); });
   if (status.ok()) return;
   spdlog::info("replaying without a mask checkpoint: segment_id={}: {}", descriptor.id(),
                get_message(status));
@@ -67,10 +71,8 @@ bool MaskCheckpointer::is_checkpoint_due(LogPosition last_position) const {
   return table_.get_state().applied_position > last_position + options_.checkpoint_interval;
 }
 
-Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
-                                            const Result<std::string>& bytes) const {
-  RETURN_IF_ERROR(bytes.status());
-  ASSIGN_OR_RETURN(const MaskCheckpoint checkpoint, decode_checkpoint(*bytes));
+Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment, std::string_view bytes) const {
+  ASSIGN_OR_RETURN(const MaskCheckpoint checkpoint, decode_checkpoint(bytes));
   if (checkpoint.position > table_.get_state().applied_position) {
     return make_error(StatusCode::kFailedPrecondition, "the log ends before position={}",
                       checkpoint.position);

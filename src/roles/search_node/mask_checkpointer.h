@@ -22,7 +22,7 @@ class MaskCheckpointer {
 
  private:
   bool is_checkpoint_due(LogPosition last_position) const;
-  Status restore_checkpoint(ServedSegment& segment, const Result<std::string>& bytes) const;
+  Status restore_checkpoint(ServedSegment& segment, std::string_view bytes) const;
   void save_checkpoints(const std::stop_token& stop_token);
   Status save_checkpoint(SegmentId segment_id) const;
 

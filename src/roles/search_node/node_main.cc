@@ -14,6 +14,8 @@
 #include "cluster/proto/search_methods.h"
 #include "io/rpc/server.h"
 #include "roles/search_node/memory_budget.h"
+#include "roles/search_node/peer_file_client.h"
+#include "roles/search_node/peer_file_server.h"
 #include "roles/search_node/search_node.h"
 
 namespace kestrel::search_node {
@@ -22,23 +24,26 @@ namespace {
 NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
                               log_client::LogClient& client) {
   const config::Settings& settings = context.node.settings;
-  return {.name = context.node.name,
-          .tier = tier,
-          .cache_directory = context.node.data_directory / "segments",
-          .store = context.store,
-          .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
-          .has_separate_disk =
-              [&context] {
-                return config::is_disk_separate_from_cold_nodes(context.cluster, context.node);
-              },
-          .thread_count = settings.node_threads,
-          .cpu_quota = config::read_cgroup_limits().core_count,
-          .yields_cpu = config::should_yield_to_hot_node(context.cluster, context.node),
-          .queue_limit = settings.search_queue_limit,
-          .memory_limit_bytes = settings.node_memory_mb << 20,
-          .measure_resident_bytes = measure_resident_bytes,
-          .checkpoint_interval = settings.cold_checkpoint_positions,
-          .delta_interval = settings.hot_delta_positions};
+  return {
+      .name = context.node.name,
+      .tier = tier,
+      .cache_directory = context.node.data_directory / "segments",
+      .store = context.store,
+      .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
+      .peers = std::make_shared<PeerFileClient>(context.node.name, context.credentials),
+      .has_store_error = [store = context.store] { return !store->get_current_error().empty(); },
+      .has_separate_disk =
+          [&context] {
+            return config::is_disk_separate_from_cold_nodes(context.cluster, context.node);
+          },
+      .thread_count = settings.node_threads,
+      .cpu_quota = config::read_cgroup_limits().core_count,
+      .yields_cpu = config::should_yield_to_hot_node(context.cluster, context.node),
+      .queue_limit = settings.search_queue_limit,
+      .memory_limit_bytes = settings.node_memory_mb << 20,
+      .measure_resident_bytes = measure_resident_bytes,
+      .checkpoint_interval = settings.cold_checkpoint_positions,
+      .delta_interval = settings.hot_delta_positions};
 }
 
 Status run_node(Tier tier, const config::NodeContext& context) {
@@ -50,6 +55,7 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   options.request_heartbeat = [&] { reporter.value().request_heartbeat(); };
   const auto schedule = std::make_shared<log_client::PollSchedule>();
   options.request_position = [&](LogPosition position) { schedule->request_position(position); };
+  PeerFileServer peer_file_server(options.cache_directory);
   SearchNode node(std::move(options));
 
   rpc::Server server(node.list_loops(), context.credentials);
@@ -61,6 +67,7 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   server.add_handler(kProbeMethod, [&](const pb::ProbeRequest&, const auto& respond) {
     respond(node.answer_probe());
   });
+  peer_file_server.add_handler(server);
   RETURN_IF_ERROR(server.listen(context.node.get_listen_address()).status());
 
   reporter.emplace(client, context, std::bind_front(&SearchNode::fill_status, &node));

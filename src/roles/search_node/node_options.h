@@ -13,6 +13,8 @@
 
 namespace kestrel::search_node {
 
+class PeerFileClient;
+
 // Has the contract of log_client::LogClient::read_records.
 using RecordReader = std::function<Status(const log_client::RecordRange&,
                                           const log_client::LogClient::RecordVisitor&)>;
@@ -25,6 +27,9 @@ struct NodeOptions {
   std::shared_ptr<store::ObjectStore> store;
   RecordReader read_records;
   std::uint64_t max_replay_cache_bytes = 128 << 20;  // A node with little memory uses less.
+  // Null if the node reads only from the store.
+  std::shared_ptr<PeerFileClient> peers;
+  std::function<bool()> has_store_error = [] { return false; };
   // Runs on a background thread whenever a segment starts or stops being served, and during a
   // burst of writes, which the log leader admits as the node reports them applied.
   std::function<void()> request_heartbeat = [] {};

@@ -68,8 +68,10 @@ Status SegmentCache::open_file(const SegmentAssignment& assignment,
 Status SegmentCache::stream_file(const SegmentAssignment& assignment,
                                  const std::function<Status(const ByteSource&)>& read) {
   const pb::ObjectReference& object = assignment.segment.index_file();
-  Status status = store::stream_parts(object.key(), {object.size_bytes(), object.checksum()}, read,
-                                      make_range_reader(assignment), get_part_bytes());
+  Status status = fetch_index_file(assignment.segment, [&](const store::RangeReader& read_range) {
+    return store::stream_parts(object.key(), {object.size_bytes(), object.checksum()}, read,
+                               read_range, get_part_bytes());
+  });
   if (absl::IsUnimplemented(status)) status.SetPayload(kUnknownVersionPayload, {});
   return attribute_to_object(status);
 }
@@ -81,12 +83,31 @@ Status SegmentCache::read_attribute_file(const SegmentAssignment& assignment,
   const Path path = get_attribute_path(segment);
   if (const Result<std::string> cached = read_file(path); cached.ok() && load(*cached).ok())
     return {};
-  const Result<std::string> bytes = options_.store->get_object(segment.attribute_file().key());
-  Status status = bytes.ok() ? load(*bytes) : bytes.status();
+  Status status = fetch_small_file(
+      segment, path, [&] { return options_.store->get_object(segment.attribute_file().key()); },
+      [&](std::string_view bytes) -> Status {
+        RETURN_IF_ERROR(load(bytes));
+        // Without the copy, as on a full disk, the next start downloads the file again.
+        write_file_atomically(path, bytes).IgnoreError();
+        return {};
+      });
   if (absl::IsUnimplemented(status)) status.SetPayload(kUnknownVersionPayload, {});
-  // Without the copy, as on a full disk, the next start downloads the file again.
-  if (status.ok()) write_file_atomically(path, *bytes).IgnoreError();
   return attribute_to_object(status);
+}
+
+Status SegmentCache::fetch_small_file(const pb::Segment& segment, const Path& path,
+                                      const std::function<Result<std::string>()>& read_object,
+                                      const std::function<Status(std::string_view)>& load) const {
+  const auto load_bytes = [&](const Result<std::string>& bytes) {
+    return bytes.ok() ? load(*bytes) : bytes.status();
+  };
+  return fetch_file(
+      segment, path, [&] { return load_bytes(read_object()); },
+      [&](const store::RangeReader& read_range, std::uint64_t size_bytes) {
+        // Even an unknown version may be damage on the peer's disk.
+        const Status status = load_bytes(read_range(0, size_bytes));
+        return status.ok() ? status : absl::AbortedError(status.message());
+      });
 }
 
 bool SegmentCache::lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const {
@@ -175,14 +196,43 @@ Status SegmentCache::download_file(const SegmentAssignment& assignment) {
                       "disk is full: directory={} free_bytes={} required_bytes={}",
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
-  return store::download_parts(object.key(), {object.size_bytes(), object.checksum()}, path,
-                               make_range_reader(assignment), get_part_bytes());
+  return fetch_index_file(segment, [&](const store::RangeReader& read_range) {
+    return store::download_parts(object.key(), {object.size_bytes(), object.checksum()}, path,
+                                 read_range, get_part_bytes());
+  });
 }
 
-store::RangeReader SegmentCache::make_range_reader(const SegmentAssignment& assignment) {
-  return [this, &assignment](std::uint64_t offset, std::uint64_t size) {
-    return pacer_.read_range(*options_.store, assignment.segment.index_file().key(), offset, size);
+Status SegmentCache::fetch_index_file(
+    const pb::Segment& segment, const std::function<Status(const store::RangeReader&)>& transfer) {
+  const std::string& key = segment.index_file().key();
+  const auto transfer_paced = [&](const store::RangeReader& source) {
+    return transfer(std::bind_front(&DownloadPacer::read_range, &pacer_, source, key));
   };
+  return fetch_file(
+      segment, get_path(segment),
+      [&] {
+        return transfer_paced(
+            std::bind_front(&store::ObjectStore::get_object_range, options_.store, key));
+      },
+      [&](const store::RangeReader& source, std::uint64_t) { return transfer_paced(source); });
+}
+
+// The store comes first while it works: a peer may be the last replica, with twice its usual load,
+// and only a read from the store finds a damaged object. A store that fails may block for minutes.
+Status SegmentCache::fetch_file(const pb::Segment& segment, const Path& path,
+                                const std::function<Status()>& read_from_store,
+                                const PeerFileClient::Consumer& read_from_peer) const {
+  if (!options_.peers) return read_from_store();
+  const auto read_from_peers = [&] {
+    return options_.peers->read_file(
+        segment.id(), path.lexically_relative(options_.cache_directory), read_from_peer);
+  };
+  if (options_.has_store_error()) {
+    const std::optional<Status> status = read_from_peers();
+    return status ? *status : read_from_store();
+  }
+  const Status status = read_from_store();
+  return absl::IsUnavailable(status) ? read_from_peers().value_or(status) : status;
 }
 
 // Eight loads with four streams each then buffer at most 1/32 of the node's memory.

@@ -6,6 +6,7 @@
 
 #include "io/store/file_transfer.h"
 #include "roles/search_node/download_pacer.h"
+#include "roles/search_node/peer_file_client.h"
 #include "roles/search_node/segment_assignment.h"
 
 namespace kestrel::search_node {
@@ -16,7 +17,8 @@ bool is_object_corrupt(const Status& error);
 // True if open_file failed on an intact file whose format version this release cannot read.
 bool has_unknown_version(const Status& error);
 
-// The node's local copies of index files. They survive a restart, and can all be downloaded again.
+// The node's local copies of index files. They survive a restart, and can all be downloaded again:
+// from the object store or, while that is unavailable, from another replica.
 // Thread-safe, provided that concurrent calls name different segments.
 class SegmentCache {
  public:
@@ -34,6 +36,11 @@ class SegmentCache {
   // unless `load` accepts the cached copy. Its errors are those of open_file.
   Status read_attribute_file(const SegmentAssignment& assignment,
                              const std::function<Status(std::string_view)>& load);
+  // Passes the bytes of `read_object` to `load`, or else those of a peer's file at `path`, which is
+  // in the cache directory. `load` must verify them, and may run again after it has failed.
+  Status fetch_small_file(const pb::Segment& segment, const Path& path,
+                          const std::function<Result<std::string>()>& read_object,
+                          const std::function<Status(std::string_view)>& load) const;
   // True if a download would leave less than `reserve_bytes` free.
   bool lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const;
   DownloadPacer& get_pacer() { return pacer_; }
@@ -54,7 +61,12 @@ class SegmentCache {
   Path get_path(const pb::Segment& segment) const;
   Path get_attribute_path(const pb::Segment& segment) const;
   Status download_file(const SegmentAssignment& assignment);
-  store::RangeReader make_range_reader(const SegmentAssignment& assignment);
+  // Calls `transfer` with a paced reader of each source of the index file that is worth trying.
+  Status fetch_index_file(const pb::Segment& segment,
+                          const std::function<Status(const store::RangeReader&)>& transfer);
+  Status fetch_file(const pb::Segment& segment, const Path& path,
+                    const std::function<Status()>& read_from_store,
+                    const PeerFileClient::Consumer& read_from_peer) const;
   std::uint64_t get_part_bytes() const;
 
   const NodeOptions& options_;

@@ -88,6 +88,7 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
 void SegmentManager::apply_manifest(const std::shared_ptr<const pb::Manifest>& manifest) {
   const auto assignments = list_assignments(manifest, options_.tier, options_.name);
   if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
+  if (options_.peers) options_.peers->set_manifest(manifest);
   absl::flat_hash_set<std::string> live_keys;
   for (const SegmentAssignment& assignment : assignments) {
     if (assignment.is_live) live_keys.insert(assignment.segment.index_file().key());
