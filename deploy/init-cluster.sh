@@ -17,7 +17,7 @@ add_nodes log 5 log 8701
 add_nodes controller 2 log 8702
 # Each is a machine with two nodes: search-N-hot on port 8703 and search-N-cold on 8704.
 add_nodes search 6 search 8703
-add_nodes builder 1 builder 8705
+add_nodes builder 2 builder 8705
 add_nodes gateway 3 gateway 8700
 
 # Each role has its own store key, with the policy of its name in s3-policies. A key that several

@@ -31,14 +31,28 @@ script now peaks at 104 of 200 MB, and at 84 MB with `--uploads --restart`.
 Another independent model tester showed that one such peak lowered the hot capacity for minutes, and made three quarters of the
 hot images cold. The reported reserve now follows only an overhead that has lasted for 30 s. The node's own limits still follow at once.
 
-## Not changed
+## Cold searches and the gateway's rule history
 
-The buffers of cold searches and a gateway's rule history have no budget of their own.
+Each thread of a cold node ran up to 48 reads, each with 256 KB of pages, and with candidates and lists that grew with the search. The
+number of reads now follows from half of the buffer limit. A search reserves what it needs beyond 128 KB from the other half, at its
+checkpoints and before it reads a list. It ends as overloaded if other searches leave no room, but never when it runs alone.
+The sizes come from the containers' capacities, so no allocator had to change.
+
+A gateway kept the differences of 4 s of rule changes, whatever their size. It now drops the oldest beyond a sixteenth of its memory.
+
+| Peak resident MB (measured, one run each) | `node.memory_mb` | Before | After |
+|---|---|---|---|
+| Cold node with 4 threads and 600,000 random vectors: 200 concurrent searches | 128 | 83 | 63 |
+| The same with `accuracy=exact` and `limit=100` | 128 | 174 | 64 |
+| Gateway, during 30 replacements of 800,000 blocked buyers through another gateway | 200 | 231 | 144 |
+| The gateway that parsed them | 200 | 245 | 163 |
+
+On that small node, fewer of 600 concurrent searches with a time filter were complete: 93 against 134. With 8 threads, a node of 12 GB or more keeps all 48 reads.
 
 ## Tests
 
 `WalksAmongDelistedRowsKeepTheBufferLimit`, `ReportedReserveIgnoresABurstAndFollowsALastingOverhead`,
-`tests/integration/test_hot_node_memory.py`, `ToggleHistoryTest`, `ListContinuesAcrossLookupPages` and
+`tests/integration/test_hot_node_memory.py`, `ToggleHistoryTest`, `BufferReservationTest`, `HistoryBeyondItsMemoryLimitExpiresEarly`, `ListContinuesAcrossLookupPages` and
 `tests/integration/test_search_node_memory.py`.
 
 ## Cost

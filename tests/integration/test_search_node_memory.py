@@ -1,9 +1,11 @@
 """Valid requests keep search nodes within node.memory_mb."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
+from tests.harness.gateway import DEFAULT_BUYER
 from tests.harness.polling import wait_until
 from tests.integration.test_resource_limits import read_peak_memory_mb
 
@@ -27,6 +29,10 @@ def test_concurrent_lists_of_a_large_merchant_fit_a_cold_node(start_cluster, tmp
     with ThreadPoolExecutor(100) as executor:
         paths = ["/v1/merchants/1/images"] * 600
         list(executor.map(lambda path: cluster.gateway.send_request("GET", path), paths))
+        # A proof keeps many candidates.
+        search = {"vector": [1] * 64, "buyer": DEFAULT_BUYER, "limit": 100, "accuracy": "exact"}
+        searches = [search | {"timeout_ms": 2000}] * 200
+        list(executor.map(partial(cluster.gateway.send_request, "POST", "/v1/search"), searches))
     peak_mb = read_peak_memory_mb(cluster.nodes["cold-0"])
     assert peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=}"
 

@@ -10,16 +10,21 @@ void RuleHistory::add_version(LogPosition position, std::shared_ptr<const RuleSe
   if (rules_ && !is_commit) difference.words = compute_difference(*rules_, *rules);
   const std::lock_guard lock(mutex_);
   if (!rules_) oldest_position_ = position;
-  differences_.push_back(std::move(difference));
+  while (difference_bytes_ > max_bytes_) drop_oldest_difference();
+  difference_bytes_ += differences_.emplace_back(std::move(difference)).get_byte_count();
   rules_.swap(rules);  // The old version is freed after the lock is released.
 }
 
 void RuleHistory::expire_versions(LogPosition oldest_position) {
   const std::lock_guard lock(mutex_);
-  while (!differences_.empty() && differences_.front().position <= oldest_position) {
-    oldest_position_ = differences_.front().position;
-    differences_.pop_front();
-  }
+  while (!differences_.empty() && differences_.front().position <= oldest_position)
+    drop_oldest_difference();
+}
+
+void RuleHistory::drop_oldest_difference() {
+  oldest_position_ = differences_.front().position;
+  difference_bytes_ -= differences_.front().get_byte_count();
+  differences_.pop_front();
 }
 
 std::shared_ptr<const RuleSet> RuleHistory::get_newest_rules() const {

@@ -39,6 +39,19 @@ TEST(RuleSetTest, MerchantWithoutModeIsInvisible) {
   EXPECT_TRUE(is_visible(apply_change("mode: MERCHANT_MODE_APPROVED_ONLY", rules), 5));
 }
 
+TEST(RuleSetTest, HistoryBeyondItsMemoryLimitExpiresEarly) {
+  RuleHistory history(/*max_bytes=*/8 * sizeof(SetWord));
+  Rules rules = apply_change("mode: MERCHANT_MODE_PUBLIC");
+  history.add_version(0, rules);
+  for (LogPosition position = 1; position <= 100; ++position) {
+    rules = apply_change("block_buyers: " + std::to_string(position), rules);
+    history.add_version(position, rules);
+  }
+  EXPECT_EQ(history.find_visibility(90, 1, 100, "DE"), std::nullopt);
+  EXPECT_EQ(history.find_visibility(98, 1, 99, "DE"), true);
+  EXPECT_EQ(history.find_visibility(99, 1, 99, "DE"), false);
+}
+
 TEST(RuleSetTest, SuspensionBlockAndRegionEachOverrideApproval) {
   const Rules rules = apply_change("mode: MERCHANT_MODE_APPROVED_ONLY approve_buyers: 5");
   EXPECT_FALSE(is_visible(rules, 6));

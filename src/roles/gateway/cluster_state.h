@@ -35,6 +35,8 @@ class MaxPosition {
 // event loop keeps a copy, and locks only to update that copy after a change. Thread-safe.
 class ClusterState {
  public:
+  explicit ClusterState(std::size_t max_rule_history_bytes) : rules_(max_rule_history_bytes) {}
+
   // Call it for the bootstrap state and after each record, from one thread.
   void add_log_state(const log_client::LogState& state, std::span<const ImageRow> uploads = {});
   void add_confirmation(const query::Confirmation& confirmation);

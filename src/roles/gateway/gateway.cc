@@ -81,7 +81,7 @@ Status run_gateway(const config::NodeContext& context) {
   ASSIGN_OR_RETURN(const http::ServerOptions options, make_server_options(context));
   // Certificate renewal hooks send it, but the server notices changed files by itself.
   std::signal(SIGHUP, SIG_IGN);
-  ClusterState cluster;
+  ClusterState cluster((context.node.settings.node_memory_mb << 20) / 16);
   log_client::LogClient log(context);
   AdminQueue admin_queue;
   rpc::EventLoop fetch_loop;

@@ -8,6 +8,7 @@
 
 #include "cluster/proto/search_methods.h"
 #include "index/cold/format/page_reader.h"
+#include "index/cold/search/buffer_reservation.h"
 #include "roles/search_node/read_executor.h"
 
 namespace kestrel::search_node {
@@ -24,6 +25,11 @@ std::size_t get_loop_count(const NodeOptions& options) {
   return options.thread_count * (is_blocking ? kBlockingThreadsPerCore : 1);
 }
 
+std::size_t get_slot_count(const NodeOptions& options) {
+  if (options.tier == kHot) return kSlotCounts[kHot];
+  return std::min(kSlotCounts[kCold], cold::count_affordable_reads(get_loop_count(options)));
+}
+
 // A key's long reads count as another client, so that its searches never queue behind them.
 ClientId get_client_id(const pb::ReadRequest& request) {
   return request.has_search() || request.has_lookup() ? request.client_id() : ~request.client_id();
@@ -35,7 +41,7 @@ ReadScheduler::ReadScheduler(const NodeOptions& options, const SegmentTable& tab
     : options_(options),
       table_(table),
       loops_(get_loop_count(options)),
-      worker_options_{.queue = {.slot_count = kSlotCounts[options.tier],
+      worker_options_{.queue = {.slot_count = get_slot_count(options),
                                 .queue_limit = options.queue_limit,
                                 .cpu = {.quota_share = options.cpu_quota / loops_.size(),
                                         .yields_cpu = options.yields_cpu}},

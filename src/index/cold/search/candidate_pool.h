@@ -57,6 +57,11 @@ class CandidatePool {
 
   index::HitCollector& get_collector() const { return hits_; }
   bool has_merchant_cap() const { return hits_.get_max_per_merchant() > 0; }
+  std::size_t get_buffer_bytes() const {
+    return candidates_.capacity() * sizeof(Candidate) + taken_pages_.capacity() * 9 +
+           scores_by_product_key_.capacity() * 17;  // A slot and its control byte.
+  }
+
   void add_candidate(const Candidate& candidate);
   // True if the candidates yield no useful bound, so that the scan should pause for a read.
   bool needs_early_read() const { return needs_early_read_; }

@@ -65,6 +65,8 @@ class CodeScanner {
 
   // Returns the score that bounds the ball of every stage.
   float get_ball_score() const;
+  // Of the only queue whose length has no fixed bound.
+  std::size_t get_buffer_bytes() const { return deferred_nodes_.capacity() * sizeof(ScoredNode); }
   std::uint64_t get_code_count() const { return code_count_; }
   index::WorkUnits get_work() const { return work_ + source_.get_work(); }
   // True if most rows that were near enough have failed the filter.

@@ -1,5 +1,7 @@
 #include "index/cold/search/segment_scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace kestrel::cold {
 namespace {
 
@@ -23,6 +25,10 @@ constexpr WorkUnits kSegmentCost = 3000;
 constexpr WorkUnits kMerchantCost = 2;
 // The work of a far query for its hits and its best match, per node of the segment.
 constexpr WorkUnits kFarNodeCost = 5;
+// The peak memory of a list, with the spare capacity of its vectors, and of one from a lookup
+// table.
+constexpr std::size_t kBytesPerListRow = 16;
+constexpr std::size_t kBytesPerStoredListRow = 2 * sizeof(LookupEntry);
 
 }  // namespace
 
@@ -202,6 +208,8 @@ void SegmentScan::list_rows() {
   is_listed_ = true;
   context_.pool.get_collector().assume_hidden_neighbors();
   scanner.start_list(settings_.list_rule);
+  const absl::Cleanup release_list = [this] { list_bytes_ = 0; };
+  list_bytes_ = plan.row_count * (plan.page_count > 0 ? kBytesPerStoredListRow : kBytesPerListRow);
   if (!finish_step(plan.page_count * index::kPageReadCost)) return;
   if (plan.lists_nodes)
     scan_listed_nodes(filter.get_node_filter()->list_nodes(file.resident.get_node_count()));

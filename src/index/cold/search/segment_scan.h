@@ -39,6 +39,7 @@ class SegmentScan final : private cells::NodeScorer {
   // Without that of the cell scan, which charges the budget itself.
   index::WorkUnits get_work() const;
   std::uint64_t get_code_count() const;
+  std::size_t get_buffer_bytes() const { return scanner.get_buffer_bytes() + list_bytes_; }
   // See SearchTarget. Requires that a pass for the hits has ended.
   float find_sufficient_best_score() const;
 
@@ -84,6 +85,7 @@ class SegmentScan final : private cells::NodeScorer {
   std::vector<std::uint32_t> admitted_cells_;
   std::size_t unfiltered_count_ = 0;
   index::WorkUnits filter_work_ = 0;
+  std::size_t list_bytes_ = 0;         // Set before a list is read, and until it has been scored.
   bool has_planned_by_visibility_;
   bool is_listed_ = false;  // Every passing row has been scored.
 };

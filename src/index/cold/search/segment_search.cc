@@ -3,6 +3,7 @@
 #include <deque>
 #include <utility>
 
+#include "index/cold/search/buffer_reservation.h"
 #include "index/cold/search/calibration.h"
 #include "index/cold/search/segment_scan.h"
 #include "index/common/page_widening.h"
@@ -129,9 +130,13 @@ class Search {
   bool charge_budget(WorkUnits extra_work = 0) {
     if (is_stopped_) return false;
     WorkUnits work = 0;
-    for (const SegmentScan& segment : segments_) work += segment.get_work();
-    const Status status =
-        charge_work(query_, work - std::exchange(charged_work_, work) + extra_work);
+    std::size_t buffer_bytes = pool_.get_buffer_bytes();
+    for (const SegmentScan& segment : segments_) {
+      work += segment.get_work();
+      buffer_bytes += segment.get_buffer_bytes();
+    }
+    Status status = charge_work(query_, work - std::exchange(charged_work_, work) + extra_work);
+    status.Update(buffers_.resize_to(buffer_bytes));
     if (status.ok()) return true;
     is_stopped_ = true;
     for (SearchTarget* target : targets_) target->status.Update(status);
@@ -257,6 +262,7 @@ class Search {
   const PassContext context_;
   std::vector<ScanSettings> settings_;  // By target.
   std::deque<SegmentScan> segments_;
+  BufferReservation buffers_;
   WorkUnits charged_work_ = 0;
   bool is_stopped_ = false;
   // Of the current round.
