@@ -20,20 +20,26 @@ def test_lost_replicas_are_repaired_without_the_store(minio, start_cluster):
     cluster = start_cluster(SETTINGS | minio.get_settings(), ServedCluster)
     gateway = cluster.gateway
     fill_tiers(cluster, IMAGES[:1000], IMAGES[1000:2000])
+    gateway.wait_for_builds()
     gateway.run_rebuild()
     gateway.delete_images(range(0, 2000, 50))
     position = gateway.load_images(IMAGES[2000:])
-    wait_until(lambda: any(cluster.nodes["hot-1"].data_directory.rglob("*.delta")), "a delta")
-    wait_until(lambda: any(cluster.nodes["cold-1"].data_directory.rglob("*.masks")), "a checkpoint")
 
+    def get_status():
+        return json.loads(cluster.run_cli("status", "--json"))
+
+    def has_cached_file(role, pattern):
+        (segment,) = get_status()["manifest"][role]["partitions"][0]["segments"]
+        directory = cluster.nodes[f"{role}-1"].data_directory
+        return any(directory.rglob(f"{segment['id']}-{pattern}"))
+
+    wait_until(lambda: has_cached_file("hot", "*.deltas/*.delta"), "a delta")
+    wait_until(lambda: has_cached_file("cold", "*.masks"), "a mask checkpoint")
     for role in ("hot", "cold"):
         address, _ = cluster.provision_node(f"{role}-2", role)
         cluster.run_cli("node", "add", f"{role}-2", f"--role={role}", f"--address={address}")
     minio.process.send_signal(signal.SIGSTOP)
     cluster.start_nodes("hot-2", "cold-2")
-
-    def get_status():
-        return json.loads(cluster.run_cli("status", "--json"))
 
     def has_noticed_outage():
         nodes = get_status()["cluster"]["nodes"]

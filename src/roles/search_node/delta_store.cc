@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "roles/search_node/optional_object.h"
-
 namespace kestrel::search_node {
 namespace {
 
@@ -72,13 +70,8 @@ Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
     return absl::NotFoundError("the log is short");
   }
   Result<delta::HotDelta> delta;
-  RETURN_IF_ERROR(cache_.fetch_small_file(
-      snapshot, path,
-      [&] {
-        return read_optional_object(options_.store,
-                                    delta::make_delta_key(snapshot, after_position));
-      },
-      [&](std::string_view bytes) {
+  RETURN_IF_ERROR(cache_.fetch_optional_file(
+      snapshot, path, delta::make_delta_key(snapshot, after_position), [&](std::string_view bytes) {
         delta = delta::decode_delta(bytes);
         if (delta.ok()) write_file(path, bytes).IgnoreError();
         return delta.status();

@@ -6,7 +6,6 @@
 
 #include "base/sleep.h"
 #include "cluster/delta/hot_delta.h"
-#include "roles/search_node/optional_object.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -58,9 +57,8 @@ void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
   const Path path = cache_.get_checkpoint_path(descriptor);
   if (const auto bytes = read_file(path); bytes.ok() && restore_checkpoint(segment, *bytes).ok())
     return;
-  const Status status = cache_.fetch_small_file(
-      descriptor, path,
-      [&] { return read_optional_object(options_.store, get_checkpoint_key(descriptor)); },
+  const Status status = cache_.fetch_optional_file(
+      descriptor, path, get_checkpoint_key(descriptor),
       [&](std::string_view bytes) { return restore_checkpoint(segment, bytes); });
   if (status.ok()) return;
   spdlog::info("replaying without a mask checkpoint: segment_id={}: {}", descriptor.id(),

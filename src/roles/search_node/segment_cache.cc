@@ -7,12 +7,15 @@
 #include <set>
 
 #include "roles/search_node/disk_space.h"
+#include "roles/search_node/optional_object.h"
 
 namespace kestrel::search_node {
 namespace {
 
 constexpr char kCorruptObjectPayload[] = "kestrel/corrupt_object";
 constexpr char kUnknownVersionPayload[] = "kestrel/unknown_version";
+// A store that has recovered since its last error answers within this time.
+constexpr auto kFailingStoreTimeout = std::chrono::seconds(1);
 
 Status attribute_to_object(Status status) {
   if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
@@ -108,6 +111,17 @@ Status SegmentCache::fetch_small_file(const pb::Segment& segment, const Path& pa
         const Status status = load_bytes(read_range(0, size_bytes));
         return status.ok() ? status : absl::AbortedError(status.message());
       });
+}
+
+Status SegmentCache::fetch_optional_file(
+    const pb::Segment& segment, const Path& path, const std::string& key,
+    const std::function<Status(std::string_view)>& load) const {
+  const auto read_object = [&] {
+    return options_.has_store_error()
+               ? read_optional_object(options_.store, key, kFailingStoreTimeout)
+               : read_optional_object(options_.store, key);
+  };
+  return fetch_small_file(segment, path, read_object, load);
 }
 
 bool SegmentCache::lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const {

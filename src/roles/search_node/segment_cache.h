@@ -41,6 +41,9 @@ class SegmentCache {
   Status fetch_small_file(const pb::Segment& segment, const Path& path,
                           const std::function<Result<std::string>()>& read_object,
                           const std::function<Status(std::string_view)>& load) const;
+  // The same for a delta or mask checkpoint under `key`, which the log can replace.
+  Status fetch_optional_file(const pb::Segment& segment, const Path& path, const std::string& key,
+                             const std::function<Status(std::string_view)>& load) const;
   // True if a download would leave less than `reserve_bytes` free.
   bool lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const;
   DownloadPacer& get_pacer() { return pacer_; }

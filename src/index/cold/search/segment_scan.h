@@ -85,7 +85,7 @@ class SegmentScan final : private cells::NodeScorer {
   std::vector<std::uint32_t> admitted_cells_;
   std::size_t unfiltered_count_ = 0;
   index::WorkUnits filter_work_ = 0;
-  std::size_t list_bytes_ = 0;         // Set before a list is read, and until it has been scored.
+  std::size_t list_bytes_ = 0;  // Set before a list is read, and until it has been scored.
   bool has_planned_by_visibility_;
   bool is_listed_ = false;  // Every passing row has been scored.
 };
