@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/progress_timer.h"
+#include "base/thread_cpu_time.h"
 #include "cluster/archive/checkpoint_needs.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
@@ -34,6 +35,10 @@ constexpr auto kBusyPlanInterval = 50ms;
 constexpr auto kIdlePlanInterval = 500ms;
 // Replicas of small partitions report within this time of a change.
 constexpr auto kBusyPeriod = 2s;
+// Without a job, a plan is followed by a pause of this multiple of its CPU time, which grows with
+// the cluster. The maximum is below the gap from which the planner's clock runs slow.
+constexpr int kPauseFactor = 25;
+constexpr Clock::duration kMaxPause = 800ms;
 constexpr auto kCatchUpTimeout = 100ms;
 constexpr auto kScrubRetryDelay = 5s;
 constexpr double kScrubBytesPerSecond = 20e6;
@@ -108,6 +113,7 @@ class Controller {
     const std::jthread expirer([this] { run_expiry(); });
     std::shared_ptr<const pb::Manifest> planned_manifest;
     Deadline busy_deadline = Clock::now();
+    Clock::time_point planned_at = Clock::now();
     while (true) {
       std::unique_lock lock(mutex_);
       planning_timer_.record_progress();
@@ -119,13 +125,20 @@ class Controller {
         const std::string& active_name = state_->manifest->controller();
         return active_name.empty() || active_name == context_.node.name;
       };
-      if (condition_.wait_for(lock, interval, has_work)) busy_deadline = make_deadline(kBusyPeriod);
+      if (condition_.wait_until(lock, planned_at + interval, has_work))
+        busy_deadline = make_deadline(kBusyPeriod);
+      planned_at = Clock::now();
       if (!state_) continue;
       planned_manifest = state_->manifest;
       lock.unlock();
+      const Clock::duration start_cpu_time = read_thread_cpu_time();
       if (const Status status = plan_and_commit(planned_manifest); !status.ok()) {
         spdlog::warn("cannot plan: {}", get_message(status));
       }
+      planned_at = Clock::now();
+      if (!planned_manifest->jobs().empty()) continue;
+      std::this_thread::sleep_for(
+          std::min(kPauseFactor * (read_thread_cpu_time() - start_cpu_time), kMaxPause));
     }
   }
 
