@@ -235,6 +235,32 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Declaration"}}}
       responses: {<<: *errors, "201": {$ref: "#/components/responses/Saved"}}
+  /v1/admin/erasures:
+    post:
+      operationId: request_erasure
+      summary: Delete images, and remove their data from every file of the cluster
+      description: Also suspends the merchants, and removes their buyer lists and attributes.
+      tags: [admin]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ErasureRequest"}}}
+      responses:
+        <<: *errors
+        "202":
+          description: The images are deleted, and the erasure has begun.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasureAccepted"}}}
+  /v1/admin/erasures/{id}:
+    get:
+      operationId: get_erasure
+      summary: Get the state of an erasure
+      tags: [admin]
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        <<: *errors
+        "200":
+          description: The erasure.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
   /v1/admin/keys:
     get:
       operationId: list_keys
@@ -674,6 +700,33 @@ components:
       properties:
         merchant_ids: {$ref: "#/components/schemas/WriteIds"}
         versions: {$ref: "#/components/schemas/Versions"}
+    ErasureRequest:
+      description: Names at least one ID.
+      type: object
+      additionalProperties: false
+      properties:
+        merchant_ids: {$ref: "#/components/schemas/FilterIds"}
+        product_ids: {$ref: "#/components/schemas/FilterIds"}
+        image_ids: {$ref: "#/components/schemas/FilterIds"}
+      example: {image_ids: ["99"]}
+    ErasureAccepted:
+      type: object
+      additionalProperties: false
+      required: [id, log_position]
+      properties:
+        id: {$ref: "#/components/schemas/Decimal"}
+        log_position: {$ref: "#/components/schemas/Decimal"}
+    Erasure:
+      type: object
+      additionalProperties: false
+      required: [id, state, remaining]
+      properties:
+        id: {$ref: "#/components/schemas/Decimal"}
+        state: {type: string, enum: [running, done]}
+        remaining:
+          description: Describes what may still hold the data. Empty once it is done.
+          type: array
+          items: {type: string}
     Versions:
       description: One for each ID.
       type: array
@@ -820,6 +873,14 @@ components:
         manifest_version: {$ref: "#/components/schemas/Decimal"}
         partitions: {type: object, additionalProperties: {type: integer}}
         tiers: {type: object, additionalProperties: {$ref: "#/components/schemas/TierStatus"}}
+        erasures:
+          type: object
+          additionalProperties: false
+          required: [running]
+          properties:
+            running: {type: integer}
+            oldest: {$ref: "#/components/schemas/Erasure"}
+            oldest_requested_at: {type: string, format: date-time}
         builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateway: {$ref: "#/components/schemas/Gateway"}

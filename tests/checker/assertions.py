@@ -38,6 +38,7 @@ def assert_promises(
     seed: int = 0,
     sends_late_deletions: bool = True,
     uses_attributes: bool = False,
+    sends_erasures: bool = False,
 ) -> Iterator[CheckedRun]:
     """Record a history before, during and after the block, and fail on any violation."""
     with Workload(
@@ -45,6 +46,7 @@ def assert_promises(
         seed,
         sends_late_deletions=sends_late_deletions,
         uses_attributes=uses_attributes,
+        sends_erasures=sends_erasures,
     ) as workload:
         run = CheckedRun(workload)
         run.wait_for_writes()

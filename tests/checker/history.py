@@ -66,7 +66,9 @@ class Recorder:
         sent_at = time.monotonic()
         try:
             response = gateway.send_request(method, path, text or None, headers, timeout_s)
-            outcome = (response.status, response.text)
+            # An erasure is the only write that 202 acknowledges.
+            is_acknowledged = idempotency_key and response.status == 202
+            outcome = (200 if is_acknowledged else response.status, response.text)
         except OSError as error:
             outcome = (NO_RESPONSE, str(error))
         times = (sent_at, time.monotonic())

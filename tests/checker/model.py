@@ -19,6 +19,7 @@ IDS_PER_MERCHANT = 256
 DELETE_IMAGES_PATH = "/v1/images/delete"
 DELETE_PRODUCTS_PATH = "/v1/products/delete"
 DELETE_MERCHANTS_PATH = "/v1/merchants/delete"
+ERASURES_PATH = "/v1/admin/erasures"
 NO_VERSION = -1
 
 
@@ -125,6 +126,10 @@ class MerchantState:
                 return replace(
                     self, attributes=attribute_model.apply_change(self.attributes, change)
                 )
+            case ["admin", "erasures"] if "path" in item:
+                return self.apply_item(item["path"], item["item"], position)
+            case ["admin", "erasures"]:
+                return self._forget_attributes(item)
             case ["images", "delete"]:
                 images.pop(item, None)
             case ["products", "delete"]:
@@ -143,6 +148,15 @@ class MerchantState:
             case _:
                 raise ValueError(f"path {path} is not a write endpoint")
         return replace(self, images=images)
+
+    def _forget_attributes(self, erasure: Json) -> "MerchantState":
+        changed_attributes = {
+            product_id: history
+            for product_id, history in self.changed_attributes.items()
+            if product_id not in erasure.get("product_ids", ())
+        }
+        attributes = {} if "merchant_ids" in erasure else self.attributes
+        return replace(self, attributes=attributes, changed_attributes=changed_attributes)
 
     def _change_product_attributes(self, item: Json) -> "MerchantState":
         product_id, change = item["product_id"], attribute_model.parse_change(item)

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tests.checker.attribute_operations import draw_change, draw_filter, draw_values
-from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH
+from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH, ERASURES_PATH
 from tests.checker.upload_times import format_time
 from tests.harness.images import make_image, make_vector
 from tests.harness.transport import Json
@@ -131,6 +131,15 @@ class RequestGenerator:
                 {"image_ids": image_ids, "versions": [version] * len(image_ids)},
             )
         return [replacement, Request("POST", path, body)]
+
+    def make_erasure(self, merchant: Merchant) -> Request:
+        lists = {
+            "image_ids": self._sample_ids(merchant, IMAGES_PER_MERCHANT, 6),
+            "product_ids": self._sample_ids(merchant, PRODUCTS_PER_MERCHANT, 2),
+            "merchant_ids": [merchant.id],
+        }
+        names = self.random.choices(list(lists), (3, 3, 1), k=2)
+        return Request("POST", ERASURES_PATH, {name: lists[name] for name in names})
 
     def _draw_attributes(self) -> Json:
         if self._uses_attributes and self.random.random() < 0.8:

@@ -25,6 +25,7 @@ MIN_MERCHANT_COUNT = 20
 PROBES_PER_SECOND = 5
 VERSIONED_DELETIONS_PER_SECOND = 2
 KEPT_REPLACEMENTS_PER_SECOND = 20
+ERASURES_PER_SECOND = 2
 PROBE_IMAGES_PER_MERCHANT = 50
 PROBE_TIMEOUT_S = 10
 # Longer than the pauses that tests inject, so that a resumed gateway's answers are recorded.
@@ -47,8 +48,10 @@ class Workload:
         reads_per_second: float = 100,
         sends_late_deletions: bool = True,
         uses_attributes: bool = False,
+        sends_erasures: bool = False,
     ) -> None:
         self._uses_attributes = uses_attributes
+        self._sends_erasures = sends_erasures
         self._gateways = list(gateways)
         self._sends_late_deletions = sends_late_deletions
         self._seed = seed
@@ -84,6 +87,8 @@ class Workload:
             self._start_task(self._run_reader, next(generators), gateway)
         if self._sends_late_deletions:
             self._start_task(self._run_deleter, next(generators))
+        if self._sends_erasures:
+            self._start_task(self._run_eraser, next(generators))
         if self._uses_attributes:  # Both need the same feature level.
             self._start_task(self._run_kept_replacements, next(generators))
         return self
@@ -203,6 +208,13 @@ class Workload:
                 with merchant.deletion_lock:
                     request = generator.make_kept_replacement(merchant)
                     self.send_write(merchant, request, uuid.uuid4().hex)
+
+    def _run_eraser(self, generator: RequestGenerator) -> None:
+        for _ in self._iterate_schedule(generator, 1 / ERASURES_PER_SECOND):
+            if candidates := [merchant for merchant in self.merchants if not merchant.is_probe]:
+                merchant = generator.random.choice(candidates)
+                self._recent_merchants.append(merchant)
+                self.send_write(merchant, generator.make_erasure(merchant), uuid.uuid4().hex)
 
     def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
         for _ in self._iterate_schedule(generator, self._read_interval_s):

@@ -12,9 +12,11 @@ from tests.checker.history import NO_RESPONSE, Exchange
 from tests.checker.model import (
     DELETE_MERCHANTS_PATH,
     DELETE_PRODUCTS_PATH,
+    ERASURES_PATH,
     MerchantState,
     MerchantTimeline,
     Write,
+    get_owner_id,
 )
 from tests.checker.report import Report, Violation
 from tests.harness.transport import Json
@@ -23,8 +25,24 @@ FRESHNESS_BOUND_S = 4
 REMOVAL_BOUND_S = 5
 
 
+def split_erasure(body: Json) -> list[Json]:
+    """Return one item for each position: those of ordinary writes, and then the erasure's own."""
+    merchant_id = get_owner_id(next(iter(body.values()))[0])
+    steps = [
+        (f"/v1/{kind}s/delete", item_id)
+        for kind in ("image", "product", "merchant")
+        for item_id in body.get(f"{kind}_ids", ())
+    ]
+    if "merchant_ids" in body:
+        steps.append((f"/v1/merchants/{merchant_id}/visibility", {"mode": "suspended"}))
+    items = [{"path": path, "item": item} for path, item in steps]
+    return [item | {"merchant_id": merchant_id} for item in [*items, body]]
+
+
 def parse_write(exchange: Exchange) -> Write:
     body = exchange.parse_request()
+    if exchange.path == ERASURES_PATH:
+        return Write(exchange.path, split_erasure(body), exchange.sent_at)
     if exchange.method != "PUT":
         items = next(value for name, value in body.items() if name != "versions")
         return Write(exchange.path, items, exchange.sent_at, versions=body.get("versions", []))
@@ -179,6 +197,7 @@ class WriteLog:
         report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
         replacements = [write for write in acknowledged if write.replaced_product_id is not None]
+        report.counts["erasures"] = sum(write.path == ERASURES_PATH for write in acknowledged)
         report.counts["replacements"] = len(replacements)
         report.counts["kept_images"] = sum(
             "kept_position" in item for write in replacements for item in write.items

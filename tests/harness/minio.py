@@ -76,6 +76,20 @@ class MinioServer:
             input_text=f"user = tester:{self.secret_key}",
         )
 
+    def enable_versioning(self) -> None:
+        body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        run_command(
+            *("curl", "--fail", "--silent", "--show-error", "--noproxy", "127.0.0.1"),
+            *("--request", "PUT", "--data", body),
+            *("--header", f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"),
+            *("--aws-sigv4", "aws:amz:us-east-1:s3", "--config", "-"),
+            f"http://{self.address}/{BUCKET}?versioning=",
+            input_text=f"user = tester:{self.secret_key}",
+        )
+
+    def get_bucket_directory(self) -> Path:
+        return self._directory / "data" / BUCKET
+
     def create_temporary_credentials(self, policy: Json | None = None) -> str:
         """Return ACCESS_KEY:SECRET_KEY:SESSION_TOKEN from the server's token service."""
         form = {"Action": "AssumeRole", "Version": "2011-06-15"}
@@ -108,7 +122,7 @@ class MinioServer:
 
     def list_keys(self) -> set[str]:
         """MinIO stores each object as a directory with a file xl.meta."""
-        root = self._directory / "data" / BUCKET
+        root = self.get_bucket_directory()
         return {
             os.path.relpath(path, root) for path, _, names in os.walk(root) if "xl.meta" in names
         }

@@ -18,6 +18,11 @@ def before_call(context: Any, case: Any, kwargs: Any) -> None:
         case.headers["Idempotency-Key"] = uuid.uuid4().hex
     if (case.path_parameters or {}).get("name") == "admin":
         case.path_parameters["name"] = "storefront"  # Keeps the key that the test uses.
+    if case.path.startswith("/v1/admin/erasures") and case.meta.generation.mode.is_positive:
+        if case.method == "GET":
+            case.path_parameters["id"] = os.environ["ERASURE_ID"]
+        else:
+            case.body = {"image_ids": [99]}  # Keeps the images that other requests read.
     if case.path.endswith(("/rotate", "/retire")) and case.meta.generation.mode.is_positive:
         case.path_parameters["name"] = "rotated"
         if case.path.endswith("/retire"):

@@ -28,6 +28,8 @@ def test_generated_requests_get_responses_that_match_the_schema(cluster, tmp_pat
     gateway.call_endpoint("POST", "/v1/admin/keys", {"name": "rotated", "scopes": ["search"]})
     secret_id = gateway.call_endpoint("POST", "/v1/admin/keys/rotated/rotate", {})["secret_id"]
     monkeypatch.setenv("KEPT_SECRET_ID", secret_id)
+    erasure = gateway.call_endpoint("POST", "/v1/admin/erasures", {"image_ids": [99]})
+    monkeypatch.setenv("ERASURE_ID", erasure["id"])
     hooks_path = Path(__file__).with_name("schemathesis_hooks.py")
     (tmp_path / "schemathesis.toml").write_text(
         CONFIGURATION.format(hooks_path=hooks_path, key=gateway.key)

@@ -138,3 +138,20 @@ def test_upload_survives_the_restart_of_each_gateway(cluster):
         position = upload.result()
     assert position - first_position < len(ids) + 1000, "a batch was applied twice"
     assert sum(cluster.gateway.count_images(position)) == len(ids)
+
+
+def test_erasure(cluster):
+    client = create_client(cluster)
+    client.replace_rules(1, Rules("public"))
+    client.upload_images([1, 2, 3], [1, 2, 3], 1, VECTORS[:3])
+    erasure_id = client.request_erasure(image_ids={1}, product_ids=["2"], idempotency_key="erase")
+    assert (
+        client.request_erasure(image_ids=[1], product_ids=[2], idempotency_key="erase")
+        == erasure_id
+    )
+    images = client.list_images(1, min_log_position=erasure_id)
+    assert [image.image_id for image in images] == [3]
+    wait_until(lambda: client.get_erasure(erasure_id).is_done, "erasure", 180, 0.5)
+    assert client.get_erasure(erasure_id).remaining == []
+    with pytest.raises(ApiError, match="no erasure"):
+        client.get_erasure(erasure_id + 1)

@@ -39,6 +39,7 @@ from kestrel_search.models import (
     AttributeValues,
     Buyer,
     Counts,
+    Erasure,
     Filter,
     Id,
     Image,
@@ -303,6 +304,26 @@ class Client:
         """Needs the scope `admin`. Repeating a declaration changes nothing."""
         body = {"name": name, "type": type, "target": target}
         return self._send_write("POST", "/v1/admin/attributes", body, uuid.uuid4().hex, 0)
+
+    def request_erasure(
+        self,
+        *,
+        merchant_ids: Iterable[Id] = (),
+        product_ids: Iterable[Id] = (),
+        image_ids: Iterable[Id] = (),
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Delete up to 1,000 of each, and return the erasure's ID. Needs the scope `admin`."""
+        lists = {"merchant_ids": merchant_ids, "product_ids": product_ids, "image_ids": image_ids}
+        body = {name: sorted(encode_ids(ids, name), key=int) for name, ids in lists.items()}
+        key = idempotency_key or uuid.uuid4().hex
+        # An erasure's ID is its log position.
+        return int(self._send_write("POST", "/v1/admin/erasures", body, key, 0))
+
+    def get_erasure(self, erasure_id: Id) -> Erasure:
+        """Needs the scope `admin`."""
+        path = f"/v1/admin/erasures/{encode_id(erasure_id, 'erasure_id')}"
+        return Erasure.from_json(self._send_get(path))
 
     def list_attributes(self) -> list[Attribute]:
         """Needs the scope `admin`."""

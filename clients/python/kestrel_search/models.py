@@ -208,6 +208,17 @@ class SearchResult:
 
 
 @dataclass(frozen=True)
+class Erasure:
+    id: int
+    is_done: bool
+    remaining: list[str]  # Describes what may still hold the data.
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        return cls(int(body["id"]), body["state"] == "done", body["remaining"])
+
+
+@dataclass(frozen=True)
 class Counts:
     hot: int
     cold: int

@@ -280,5 +280,29 @@ TEST_F(S3ErrorsTest, AncestorStaysInsideTheBucket) {
   EXPECT_EQ(store->open_ancestor(2), nullptr);
 }
 
+TEST_F(S3ErrorsTest, RemnantsAreTheOldVersionsAndUnfinishedUploadsOfEveryPage) {
+  const auto format_version = [](const char* id, const char* flag) {
+    return fmt::format("<Version><Key>prefix/k</Key><VersionId>{}</VersionId>{}</Version>", id,
+                       flag);
+  };
+  add_response({200, "<ListVersionsResult>" + format_version("3", "<IsLatest>true</IsLatest>") +
+                         format_version("2", "") +
+                         "<IsTruncated>true</IsTruncated><NextKeyMarker>m</NextKeyMarker>"
+                         "<NextVersionIdMarker>2</NextVersionIdMarker></ListVersionsResult>"});
+  add_response({200, "<ListVersionsResult>" + format_version("1", "<IsLatest>false</IsLatest>") +
+                         "</ListVersionsResult>"});
+  add_response({200,
+                "<ListMultipartUploadsResult><Upload><Key>prefix/k</Key><UploadId>7</UploadId>"
+                "</Upload></ListMultipartUploadsResult>"});
+  add_response({204});
+  add_response(make_s3_error(404, "NoSuchUpload"));
+  const std::vector<Remnant> remnants = store->list_remnants("k").value();
+  for (const Remnant& remnant : remnants) EXPECT_OK(store->delete_remnant(remnant));
+  EXPECT_THAT(
+      get_request_lines(),
+      ElementsAre(HasSubstr("versions="), HasSubstr("version-id-marker=2"), HasSubstr("uploads="),
+                  "DELETE /bucket/prefix/k?versionId=1", "DELETE /bucket/prefix/k?uploadId=7"));
+}
+
 }  // namespace
 }  // namespace kestrel::store

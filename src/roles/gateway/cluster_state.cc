@@ -34,6 +34,7 @@ void ClusterState::add_log_state(const log_client::LogState& state,
     schema_address_ = schema_.get();
   }
   merchant_values_ = state.merchant_values;
+  erasures_ = state.erasures;
   freshness_.observe_log_time(state.time_ms);  // Readiness then follows the rule of reads.
   history_.add_record({state.position, state.time_ms, Clock::now()});
   const LogPosition oldest_position = history_.round_up(0).position;
@@ -114,6 +115,11 @@ void ClusterState::synchronize_schema(attributes::SharedSchema& schema) const {
 attributes::SharedMerchantValues ClusterState::get_newest_merchant_values() const {
   const std::lock_guard lock(mutex_);
   return merchant_values_;
+}
+
+std::shared_ptr<const log_client::ErasureRequests> ClusterState::get_erasures() const {
+  const std::lock_guard lock(mutex_);
+  return erasures_;
 }
 
 Result<bool> ClusterState::check_visibility(LogPosition position, MerchantId merchant_id,

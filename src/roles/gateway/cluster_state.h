@@ -62,6 +62,7 @@ class ClusterState {
   // Both reflect every applied position. `schema` is the caller's copy, and is updated if needed.
   void synchronize_schema(attributes::SharedSchema& schema) const;
   attributes::SharedMerchantValues get_newest_merchant_values() const;
+  std::shared_ptr<const log_client::ErasureRequests> get_erasures() const;
   // Decides at an applied `position`. Returns kUnavailable if it is no longer fresh.
   Result<bool> check_visibility(LogPosition position, MerchantId merchant_id, BuyerId buyer_id,
                                 const std::string& region) const;
@@ -87,6 +88,7 @@ class ClusterState {
   std::shared_ptr<const query::Topology> topology_;     // Null before the first manifest.
   attributes::SharedSchema schema_ = std::make_shared<attributes::Schema>();
   attributes::SharedMerchantValues merchant_values_;
+  std::shared_ptr<const log_client::ErasureRequests> erasures_ = log_client::LogState().erasures;
   query::PositionHistory history_;
   query::FreshnessTracker freshness_;
   std::uint64_t freshness_version_ = 0;

@@ -1,6 +1,7 @@
 // The handler of each endpoint. docs/api.md describes them; routes.cc maps paths to them.
 #pragma once
 
+#include "cluster/summary/erasure_summary.h"
 #include "roles/gateway/call.h"
 
 namespace kestrel::gateway {
@@ -21,6 +22,13 @@ void handle_replace_visibility(const Call& call);
 void handle_declare_attribute(const Call& call);
 void handle_change_product_attributes(const Call& call);
 void handle_change_merchant_attributes(const Call& call);
+void handle_request_erasure(const Call& call);
+
+// erasure_endpoint.cc
+void handle_get_erasure(const Call& call);
+// Writes the value of the field `erasures` of the status.
+void write_erasure_progress(const Services& services, const summary::ErasureView& view,
+                            http::JsonWriter& writer);
 
 // catalog_endpoints.cc
 void handle_get_image(const Call& call);

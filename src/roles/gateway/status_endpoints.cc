@@ -124,6 +124,7 @@ std::string format_status(const Services& services, const query::Topology& topol
   writer.add_key("pending_builds").add_number(manifest::count_pending_builds(manifest));
   writer.add_key("manifest_version").add_id(manifest.version());
   write_tiers(topology, cluster, services.context.cluster.settings.partition_replicas, writer);
+  write_erasure_progress(services, {manifest, cluster, health.nodes}, writer.add_key("erasures"));
   writer.add_key("builds").begin_array();
   for (const pb::Job& job : manifest.jobs()) write_build(job, writer);
   writer.end_array().add_key("nodes").begin_array();

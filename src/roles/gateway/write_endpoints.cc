@@ -18,13 +18,14 @@ struct WriteSummary {
   std::size_t image_count;
   bool is_replacement;
   bool is_declaration;
+  bool is_erasure;
   std::vector<std::uint64_t> versioned_ids;  // Of every item, if any item has a version.
 };
 
 WriteSummary summarize_write(const pb::Write& write) {
   WriteSummary summary{record::list_added_images(write.upload_images()).size(),
                        write.upload_images().replaces_product(), write.has_declare_attributes(),
-                       record::list_versioned_ids(write)};
+                       write.has_erase(), record::list_versioned_ids(write)};
   const pb::AttributeChanges* list = record::find_attribute_changes(write);
   if (list != nullptr && std::ranges::any_of(list->changes(), &pb::AttributeChange::has_version)) {
     for (const pb::AttributeChange& change : list->changes())
@@ -84,6 +85,10 @@ void send_append_result(const Call& call, const WriteSummary& write,
   if (!response->are_all_items_stale()) call.worker->metrics.record_upload(write.image_count);
   http::JsonWriter writer;
   writer.begin_object().add_key("log_position").add_id(response->last_position());
+  if (write.is_erasure) {
+    writer.add_key("id").add_id(response->last_position());
+    return call.send_json(writer.end_object(), 202);
+  }
   if (!write.versioned_ids.empty()) {
     writer.add_key("stale_ids").begin_array();
     for (std::uint32_t index = 0; index < write.versioned_ids.size(); ++index) {
@@ -363,5 +368,7 @@ void handle_change_merchant_attributes(const Call& call) {
   append_attribute_changes(call, pb::ATTRIBUTE_TARGET_MERCHANT,
                            &pb::Write::mutable_change_merchant_attributes);
 }
+
+void handle_request_erasure(const Call& call) { append_write(call, read_erasure); }
 
 }  // namespace kestrel::gateway

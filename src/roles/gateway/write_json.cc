@@ -214,6 +214,20 @@ void read_id_list(const JsonValue& body, std::string_view field_name,
                                 write.versions_size(), list.ids_size(), field_name));
 }
 
+void read_erasure(const JsonValue& body, pb::Write& write) {
+  pb::Erasure& erasure = *write.mutable_erase();
+  const auto make_reader = [](IdField* ids) {
+    return [=](const JsonValue& value) { read_ids(value, 0, kMaxItemCount, *ids); };
+  };
+  body.read_object({
+      {"merchant_ids", kOptional, make_reader(erasure.mutable_merchant_ids())},
+      {"product_ids", kOptional, make_reader(erasure.mutable_product_ids())},
+      {"image_ids", kOptional, make_reader(erasure.mutable_image_ids())},
+  });
+  if (body.has_error() || erasure.ByteSizeLong() > 0) return;
+  body.report_error("expected at least one ID in merchant_ids, product_ids or image_ids");
+}
+
 void read_visibility_changes(const JsonValue& body, pb::Write& write) {
   std::size_t region_count = 0;
   read_items(body, "changes", [&](const JsonValue& item) {

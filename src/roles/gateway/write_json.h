@@ -17,6 +17,7 @@ void read_attribute_changes(const http::JsonValue& body, pb::AttributeTarget tar
                             AttributeReader& attributes, pb::AttributeChanges& changes);
 void read_id_list(const http::JsonValue& body, std::string_view field_name,
                   pb::IdList* (pb::Write::*get_list)(), pb::Write& write);
+void read_erasure(const http::JsonValue& body, pb::Write& write);
 void read_visibility_changes(const http::JsonValue& body, pb::Write& write);
 void read_visibility_replacement(const http::JsonValue& body, MerchantId merchant_id,
                                  pb::Write& write);

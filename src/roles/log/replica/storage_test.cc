@@ -499,5 +499,58 @@ TEST_F(StorageTest, LogTrimmedByFirstReleaseIsCompleteAndLaterLossIsNot) {
   EXPECT_FALSE(reopen_storage()->is_complete());
 }
 
+// Redaction replaces the command of entry 7 by the number 0.
+class SegmentCopyTest : public StorageTest {
+ protected:
+  Result<SegmentCopy> copy_segment(Index segment) {
+    return storage_->get_segments().copy_segment(segment, [](Index index, std::string& command) {
+      if (index == 7) std::ranges::fill(command, '0');
+      return Status();
+    });
+  }
+};
+
+TEST_F(SegmentCopyTest, ActiveSegmentIsClosedBeforeItIsReplaced) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 8, 1)}));
+  EXPECT_EQ(copy_segment(1)->outcome, SegmentCopy::kUnchanged);
+  EXPECT_EQ(copy_segment(6)->outcome, SegmentCopy::kActive);
+  ASSERT_OK(storage_->get_segments().close_segment(6));
+  const SegmentCopy copy = copy_segment(6).value();
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(9, 9, 1)}));
+  ASSERT_OK(storage_->get_segments().adopt_copy(copy));
+  EXPECT_EQ(reopen_and_get_last_entry().index, 9);
+  for (const Index index : {6, 7, 8, 9}) EXPECT_EQ(*read_command(index), index == 7 ? 0 : index);
+}
+
+TEST_F(SegmentCopyTest, CopyDoesNotUndoATruncation) {
+  write_three_segments();
+  const SegmentCopy copy = copy_segment(6).value();
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(9, 15, 1, /*command_bytes=*/70)}));
+  EXPECT_TRUE(absl::IsAborted(storage_->get_segments().adopt_copy(copy)));
+  EXPECT_EQ(reopen_and_get_last_entry().index, 15);
+  ASSERT_OK(storage_->remove_leftover_files());
+  EXPECT_FALSE(fs::exists(storage_->get_segments().get_copy_path()));
+}
+
+TEST_F(SegmentCopyTest, DamagedSegmentIsCopiedOnlyAfterItsRepair) {
+  write_three_segments();
+  flip_file_byte(get_segment_path(6), 3 * kFrameBytes + 50);
+  EXPECT_TRUE(absl::IsDataLoss(copy_segment(6).status()));
+  SegmentStore& segments = storage_->get_segments();
+  EXPECT_EQ(segments.take_damaged_index(), 9);
+  ASSERT_OK(segments.overwrite_entries(make_entries(9, 9, 1)));
+  EXPECT_EQ(segments.take_first_fetched_index(), 9);
+  EXPECT_EQ(copy_segment(6)->outcome, SegmentCopy::kWritten);
+}
+
+TEST_F(SegmentCopyTest, PreservedSegmentIsReportedAndKept) {
+  write_three_segments();
+  ASSERT_OK(storage_->get_segments().preserve_segment(2));
+  ASSERT_OK(storage_->trim_prefix(5));
+  EXPECT_TRUE(absl::IsFailedPrecondition(storage_->remove_leftover_files()));
+  EXPECT_TRUE(fs::remove(get_segment_path(1).replace_extension(".damaged")));
+  EXPECT_OK(storage_->remove_leftover_files());
+}
+
 }  // namespace
 }  // namespace kestrel::replica
