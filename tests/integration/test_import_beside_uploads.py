@@ -4,7 +4,7 @@ import pytest
 
 from tests.harness.images import make_image, make_vector
 from tests.harness.polling import wait_until
-from tests.integration.scenarios import assert_found
+from tests.integration.scenarios import assert_absent, assert_found
 from tests.integration.test_import_state import hold_import, wait_for_writes, write_options
 
 
@@ -31,6 +31,27 @@ def test_partition_that_outgrows_the_plan_is_split(cluster, tmp_path):
     position = wait_for_writes(cluster.gateway)
     assert cluster.gateway.count_images(position) == (8998, 0)
     assert_found(cluster.gateway, (rows + uploads)[::250], position)
+
+
+@pytest.mark.parametrize("has_handoff", [False, True])
+def test_import_commits_after_identical_uploads(cluster, tmp_path, has_handoff):
+    gateway = cluster.gateway
+    position = gateway.upload_images(make_images([9000]))
+    if has_handoff:
+        gateway.run_handoff(position)
+    rows = make_images([0, 1, 9001, 9002])
+    arguments = write_options(tmp_path, jsonl=rows, delisted=[{"product_id": 9002}])
+    with hold_import(cluster, arguments) as process:
+        gateway.load_images(make_images(range(1, 8400), vector=make_vector(1)))
+        gateway.delete_images([2, 9001])
+        cluster.restart_nodes("builder-0")
+    assert process.returncode == 0
+    for change_cluster in (lambda: None, lambda: gateway.run_handoff(wait_for_writes(gateway))):
+        change_cluster()
+        position = wait_for_writes(gateway)
+        assert sum(gateway.count_images(position)) == 8401
+        assert_found(gateway, [rows[0], *make_images([9000])], position)
+        assert_absent(gateway, rows[2:], position)
 
 
 @pytest.mark.parametrize(("upload_count", "options"), [(4200, ()), (0, ("--hot-partitions=8",))])

@@ -205,9 +205,7 @@ Result<SplitPlan> plan_split(const TaskContext& context) {
   return plan;
 }
 
-}  // namespace
-
-Result<pb::TaskResult> run_build_task(const TaskContext& context) {
+Result<pb::TaskResult> build_or_split_partition(const TaskContext& context) {
   ASSIGN_OR_RETURN(const SplitPlan plan, plan_split(context));
   pb::TaskResult result;
   if (plan.router == nullptr) {
@@ -226,6 +224,35 @@ Result<pb::TaskResult> run_build_task(const TaskContext& context) {
       return plan.router->assign_partition(row.vector) == child_id;
     };
     RETURN_IF_ERROR(add_output(context, child_id, is_in_child, result));
+  }
+  return result;
+}
+
+// The snapshot ends where the log begins, so hot nodes replay every upload. Its rows already
+// reflect the later masks and changes, which a replay applies again without an effect.
+Result<pb::TaskResult> build_without_uploads(const TaskContext& context) {
+  const LogPosition end_position = context.task.log_after_position();
+  const auto is_imported = [&](const ImageRow& row) { return row.position <= end_position; };
+  pb::TaskResult result;
+  RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), is_imported, result));
+  pb::Segment& snapshot = *result.mutable_partitions(0)->mutable_segments(0);
+  snapshot.set_through_position(end_position);
+  snapshot.set_reflected_position(end_position);
+  snapshot.clear_uploaded_image_count();
+  for (pb::RowSet& row_set : *snapshot.mutable_row_sets())
+    row_set.set_through_position(end_position);
+  return result;
+}
+
+}  // namespace
+
+Result<pb::TaskResult> run_build_task(const TaskContext& context) {
+  const pb::BuildSpec& spec = context.task.build();
+  Result<pb::TaskResult> result = build_or_split_partition(context);
+  // Only a handoff shrinks a hot partition of identical uploads, and handoffs wait for the import.
+  if (absl::IsResourceExhausted(result.status()) && spec.is_hot() && spec.max_child_count() > 0 &&
+      manifest::find_imported_layout(*context.state.manifest, spec) != nullptr) {
+    return build_without_uploads(context);
   }
   return result;
 }
