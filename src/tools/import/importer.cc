@@ -572,7 +572,7 @@ class Importer {
     const pb::AppendedImport& appended =
         *manifest::find_appended_import(manifest, preparation_.id());
     if (appended.id() != 0) {
-      if (options_.shard_index == 0) RETURN_IF_ERROR(delist_stored_images());
+      if (options_.shard_index == 0) RETURN_IF_ERROR(delist_stored_images(client_, source_.get_catalog_state()));
       RETURN_IF_ERROR(wait_for_replicas());
     }
     const pb::AppendCounts& counts = appended.counts();
@@ -587,17 +587,6 @@ class Importer {
     }
     fmt::print("Imported {} images in {:.1f} s.\n", counts.added_count(), stopwatch_);
     return {};
-  }
-
-  // The staged delistings apply to the appended rows and to later uploads, but not to the segments
-  // that the import has left as they are.
-  Status delist_stored_images() {
-    CatalogState state{.schema = source_.get_catalog_state().schema};
-    std::ranges::copy_if(source_.get_catalog_state().writes, std::back_inserter(state.writes),
-                         &pb::Write::has_delist_products);
-    if (state.writes.empty()) return {};
-    return append_catalog_state(client_, state, {},
-                                {.base_position = preparation_.base_position()});
   }
 
   Status finish_first_import() {

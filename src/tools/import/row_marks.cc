@@ -2,6 +2,7 @@
 
 #include "base/parallel.h"
 #include "cluster/record/row_overrides.h"
+#include "tools/import/catalog_import.h"
 #include "tools/import/stored_images.h"
 
 namespace kestrel::bulk_import {
@@ -10,23 +11,22 @@ namespace {
 constexpr auto kMarkLogTimeout = std::chrono::seconds(60);
 constexpr std::size_t kRowsPerMarkBlock = 1 << 16;
 
-// The products that the cluster or the files delist. A build replays every later change.
+void flag_products(const pb::IdList& list, record::IdFlags& flags) {
+  flags.set_flags({list.ids().data(), static_cast<std::size_t>(list.ids_size())}, true);
+}
+
+// Each flag is as of some position from `min_position` on.
 Result<record::IdFlags> find_delisted_products(log_client::LogClient& client,
-                                               const CatalogState& state,
-                                               const std::vector<ProductId>& product_ids,
+                                               std::vector<ProductId> product_ids,
                                                LogPosition min_position) {
-  record::IdFlags flags(product_ids);
-  const auto add_products = [&](const pb::IdList& list) {
-    flags.set_flags({list.ids().data(), static_cast<std::size_t>(list.ids_size())}, true);
-  };
-  for (const pb::Write& write : state.writes) add_products(write.delist_products());
+  record::IdFlags flags(std::move(product_ids));
   ProductId min_id = 0;
   do {
     ASSIGN_OR_RETURN(
         const pb::IdList page,
         client.list_delisted_products(min_id, min_position, make_deadline(kMarkLogTimeout)));
     if (page.ids().empty()) break;
-    add_products(page);
+    flag_products(page, flags);
     min_id = *page.ids().rbegin() + 1;
   } while (min_id != 0);
   return flags;
@@ -62,9 +62,11 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
                               overrides.add_write(record.write());
                               return Status();
                             }));
-    ASSIGN_OR_RETURN(const record::IdFlags delisted,
-                     find_delisted_products(client, context.source.get_catalog_state(),
-                                            rows.product_ids, commit.commit_position()));
+    // A build replays every later change of a listing.
+    ASSIGN_OR_RETURN(record::IdFlags delisted,
+                     find_delisted_products(client, rows.product_ids, commit.commit_position()));
+    for (const pb::Write& write : context.source.get_catalog_state().writes)
+      flag_products(write.delist_products(), delisted);
 
     const auto find_kind = [&](std::size_t index) -> std::optional<RowMark::Kind> {
       const ImageId id = rows.image_ids[index];
@@ -98,6 +100,26 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
   for (const pb::ImportTaskResult& result : results) input_checksum += result.input_checksum();
   RETURN_IF_ERROR(check_input_unchanged(scan, input_checksum));
   return collect_outputs(results);
+}
+
+Status delist_stored_images(log_client::LogClient& client, const CatalogState& state) {
+  std::vector<ProductId> product_ids;
+  for (const pb::Write& write : state.writes)
+    std::ranges::copy(write.delist_products().ids(), std::back_inserter(product_ids));
+  if (product_ids.empty()) return {};
+  // The log's set omits what clients have relisted, in records that may have expired by now.
+  ASSIGN_OR_RETURN(const auto commit, client.confirm_commit(make_deadline(kMarkLogTimeout)));
+  ASSIGN_OR_RETURN(const record::IdFlags delisted,
+                   find_delisted_products(client, std::move(product_ids), commit.commit_position()));
+  CatalogState delistings;
+  for (const pb::Write& write : state.writes) {
+    pb::Write delisting;
+    for (const ProductId id : write.delist_products().ids()) {
+      if (delisted.get_flag(id)) delisting.mutable_delist_products()->add_ids(id);
+    }
+    if (delisting.has_delist_products()) delistings.writes.push_back(std::move(delisting));
+  }
+  return append_catalog_state(client, delistings, {}, {.base_position = commit.commit_position()});
 }
 
 }  // namespace kestrel::bulk_import

@@ -21,4 +21,8 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
                                   const rpc::Credentials& credentials, const ImportContext& context,
                                   const InputScan& scan, LogPosition base_position);
 
+// Call it after the commit. The staged delistings apply to the appended rows and to later uploads,
+// but not to the segments that the import has left as they are. This sends them again.
+Status delist_stored_images(log_client::LogClient& client, const CatalogState& state);
+
 }  // namespace kestrel::bulk_import
