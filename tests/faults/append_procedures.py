@@ -52,7 +52,7 @@ def append_files(session: OperatorSession) -> None:
             manifest = session.get_status()["manifest"]
             # A repetition after the commit must skip every row.
             (appended,) = (
-                each for each in manifest["appended_imports"][earlier_count:] if each.get("id")
+                each for each in manifest["appended_imports"][earlier_count:] if int(each["id"])
             )
             result = {name: int(appended[name]) for name in ("first_position", "last_position")}
             result["commit_position"] = int(manifest["import_commit_position"])

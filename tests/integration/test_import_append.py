@@ -144,6 +144,8 @@ def test_writes_before_and_during_the_append_are_newer(cluster, tmp_path):
         answer = gateway.search_until_complete(rows[35]["vector"])
         assert answer["coverage"]["full"]
         assert "36" not in [hit["image_id"] for hit in answer["hits"]]
+        # The counts are those of the build, and the next attempt includes these writes.
+        cluster.restart_nodes("builder-0")
     assert process.returncode == 0
     counts = read_manifest(cluster)["appended_imports"][0]["counts"]
     assert [int(counts[f"{name}_count"]) for name in ("added", "existing", "removed")] == [

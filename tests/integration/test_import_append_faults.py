@@ -8,7 +8,7 @@ import pytest
 from tests.harness.images import make_image, make_images
 from tests.harness.polling import wait_until
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
-from tests.integration.test_backup import prepare_restored_cluster
+from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
 from tests.integration.test_import_append import (
     append_rows,
     list_images,
@@ -19,8 +19,9 @@ from tests.integration.test_import_append import (
 )
 from tests.integration.test_import_of_moved_images import pause_command_at_message
 from tests.integration.test_import_state import hold_import, wait_for_writes
+from tests.integration.test_incremental_backup import add_backup
 from tests.integration.test_late_deletions import delete_items
-from tests.integration.test_site_loss import lose_site, start_site
+from tests.integration.test_site_loss import lose_site, start_site, wait_for_metric
 from tests.integration.test_versions import put_images
 
 # The first line that each step prints.
@@ -142,3 +143,36 @@ def test_lost_site_has_the_committed_append_and_can_repeat_the_other(start_clust
         assert_absent(restored.gateway, rows[5:])
         assert append_rows(restored, tmp_path, rows) == (5, 5, 0)
         assert restored.gateway.count_images(wait_for_writes(restored.gateway)) == (1, 11)
+
+
+@pytest.mark.parametrize("options", [(), ("--cold-partitions=3",)])
+def test_append_repairs_the_row_files_that_it_merges(cluster, tmp_path, options):
+    uploads, rows = make_images(range(200)), make_old_images(range(1000, 1020))
+    fill_tiers(cluster, uploads, [])
+    append_rows(cluster, tmp_path, rows[:10])
+    cluster.gateway.wait_for_builds()
+    for path in (cluster.directory / "store/builds").glob("*.rows"):
+        path.unlink(missing_ok=True)
+    assert append_rows(cluster, tmp_path, rows, *options) == (10, 10, 0)
+    cluster.gateway.run_rebuild()
+    assert set(list_images(cluster.gateway)) == {*range(200), *range(1000, 1020)}
+    assert_found(cluster.gateway, [*uploads[::50], *rows[::3]])
+
+
+def test_restore_from_the_archive_stops_before_an_append(cluster, tmp_path):
+    append_rows(cluster, tmp_path, make_old_images([1]))
+    add_backup(cluster, tmp_path / "backups")
+    # It adds no row, so a restore can pass it.
+    append_rows(cluster, tmp_path, make_old_images([1]), "--snapshot-version=7")
+    append_rows(cluster, tmp_path, make_old_images([2]))
+    wait_for_metric(cluster, "log_stored_position", wait_for_writes(cluster.gateway))
+    cluster.stop_cluster()
+    restored = prepare_empty_cluster(tmp_path / "new")
+    options = ["restore", "--input", tmp_path / "backups", "--archive", cluster.directory / "store"]
+    with pytest.raises(RuntimeError, match="lacks the rows of the bulk import") as error:
+        restored.run_cli(*options)
+    position = str(error.value).split("--to-position ")[1].split()[0]
+    restored.run_cli(*options, "--to-position", position)
+    with restored:
+        assert put_images(restored.gateway, 3, [3], version=7).body["stale_ids"] == ["3"]
+        assert append_rows(restored, tmp_path, make_old_images([1, 2])) == (1, 1, 0)

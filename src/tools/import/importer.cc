@@ -572,7 +572,8 @@ class Importer {
     const pb::AppendedImport& appended =
         *manifest::find_appended_import(manifest, preparation_.id());
     if (appended.id() != 0) {
-      if (options_.shard_index == 0) RETURN_IF_ERROR(delist_stored_images(client_, source_.get_catalog_state()));
+      if (options_.shard_index == 0)
+        RETURN_IF_ERROR(delist_stored_images(client_, source_.get_catalog_state()));
       RETURN_IF_ERROR(wait_for_replicas());
     }
     const pb::AppendCounts& counts = appended.counts();

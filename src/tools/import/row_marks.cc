@@ -60,6 +60,12 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
         client.read_records({base_position, commit.commit_position(), /*with_vectors=*/false},
                             [&](const pb::Record& record) {
                               overrides.add_write(record.write());
+                              if (!record.write().has_scan_page()) return Status();
+                              // Builders apply the pages of a late deletion, also of one that never
+                              // finishes.
+                              pb::Write deletion;
+                              *deletion.mutable_delete_images() = record.write().delete_images();
+                              overrides.add_write(deletion);
                               return Status();
                             }));
     // A build replays every later change of a listing.
@@ -109,8 +115,9 @@ Status delist_stored_images(log_client::LogClient& client, const CatalogState& s
   if (product_ids.empty()) return {};
   // The log's set omits what clients have relisted, in records that may have expired by now.
   ASSIGN_OR_RETURN(const auto commit, client.confirm_commit(make_deadline(kMarkLogTimeout)));
-  ASSIGN_OR_RETURN(const record::IdFlags delisted,
-                   find_delisted_products(client, std::move(product_ids), commit.commit_position()));
+  ASSIGN_OR_RETURN(
+      const record::IdFlags delisted,
+      find_delisted_products(client, std::move(product_ids), commit.commit_position()));
   CatalogState delistings;
   for (const pb::Write& write : state.writes) {
     pb::Write delisting;
