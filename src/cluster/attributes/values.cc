@@ -129,6 +129,25 @@ void remove_unused_tags(pb::AttributeChanges& changes,
   }
 }
 
+void translate_changes(const Schema& source, const Schema& target, pb::AttributeChanges& changes) {
+  for (pb::AttributeChange& change : *changes.mutable_changes()) {
+    for (pb::AttributeValue& value : *change.mutable_values()) {
+      const pb::Attribute& attribute = source.get_attribute(value.attribute());
+      const std::optional<AttributeIndex> index = target.find_attribute(attribute.name());
+      KESTREL_CHECK(index.has_value(), "the schema lacks attribute {}", attribute.name());
+      std::string bitmap;
+      for (const std::string_view tag : decode_tags(attribute, value.tags())) {
+        const std::optional<TagIndex> tag_index = target.find_tag(*index, tag);
+        KESTREL_CHECK(tag_index.has_value(), "attribute {} lacks a tag", attribute.name());
+        insert_tag(*tag_index, bitmap);
+      }
+      value.set_attribute(*index);
+      if (value.has_tags()) value.set_tags(std::move(bitmap));
+    }
+    sort_values(*change.mutable_values());
+  }
+}
+
 const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex attribute) {
   const auto found = std::ranges::find(values, attribute, &pb::AttributeValue::attribute);
   return found == values.end() ? nullptr : &*found;

@@ -45,6 +45,9 @@ class TagEncoder {
 void remove_unused_tags(pb::AttributeChanges& changes,
                         google::protobuf::RepeatedPtrField<pb::NewTag>& new_tags);
 
+// Encodes the values again. `target` must have every attribute and tag of `source`, by name.
+void translate_changes(const Schema& source, const Schema& target, pb::AttributeChanges& changes);
+
 // Returns null if the attribute is not in `values`.
 const pb::AttributeValue* find_value(const ValueList& values, AttributeIndex attribute);
 void sort_values(ValueList& values);

@@ -149,10 +149,6 @@ class CatalogImport {
       const auto& ids = write.delist_products().ids();
       product_ids_.insert(product_ids_.end(), ids.begin(), ids.end());
       if (write.has_change_visibility()) rules_ = rules_->apply_changes(select_rules(write));
-      if (write.has_change_merchant_attributes()) {
-        merchant_values_ = merchant_values_->apply_changes(write.change_merchant_attributes(),
-                                                           /*are_imported=*/true);
-      }
     }
     std::ranges::sort(product_ids_);
   }
@@ -167,11 +163,14 @@ class CatalogImport {
                                   initial_.manifest->feature_level());
       if (!status.ok()) return absl::InvalidArgumentError(status.message());
     }
-    RETURN_IF_ERROR(store_schema(client_, *state_.schema));
+    ASSIGN_OR_RETURN(const attributes::SharedSchema schema, store_schema(client_, state_.schema));
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     bool has_checked_moves = false;
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
+      if (write.has_change_merchant_attributes())
+        attributes::translate_changes(*state_.schema, *schema,
+                                      *write.mutable_change_merchant_attributes());
       if (stores_versions(write)) {
         RETURN_IF_ERROR(read_overrides());
         // Only once, because it may read the input.
@@ -349,6 +348,7 @@ class CatalogImport {
   }
 
   Status read_overrides() {
+    if (merchant_values_ == nullptr) RETURN_IF_ERROR(collect_merchant_values());
     ASSIGN_OR_RETURN(const auto confirmation,
                      client_.confirm_commit(make_deadline(kStateQueryTimeout)));
     const LogPosition after_position = origin_.checked_position();
@@ -427,6 +427,20 @@ class CatalogImport {
     return check_earlier_values(write.change_merchant_attributes());
   }
 
+  // Encodes them as the cluster would at the start.
+  Status collect_merchant_values() {
+    ASSIGN_OR_RETURN(const auto schema,
+                     merge_schema(initial_.schema, state_.schema->get_message()));
+    merchant_values_ = std::make_shared<attributes::MerchantValues>();
+    for (const pb::Write& write : state_.writes) {
+      if (!write.has_change_merchant_attributes()) continue;
+      pb::AttributeChanges changes = write.change_merchant_attributes();
+      attributes::translate_changes(*state_.schema, *schema, changes);
+      merchant_values_ = merchant_values_->apply_changes(changes, /*are_imported=*/true);
+    }
+    return {};
+  }
+
   // The log keeps every stored value of a merchant, including those of an earlier import.
   Status check_earlier_values(const pb::AttributeChanges& changes) const {
     for (const pb::AttributeChange& earlier : changes.changes()) {
@@ -460,8 +474,7 @@ class CatalogImport {
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
   std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
-  attributes::SharedMerchantValues merchant_values_ =
-      std::make_shared<attributes::MerchantValues>();
+  attributes::SharedMerchantValues merchant_values_;  // Null before read_overrides.
   pb::ImportOrigin origin_;
   record::OverrideSet overrides_;  // Up to origin_.checked_position.
 };

@@ -84,9 +84,9 @@ class RowSource {
   virtual Status check_unknown_fields() const { return {}; }
   // The tags that the rows parsed so far had, and that CatalogState::schema lacks.
   virtual pb::AttributeSchema list_new_tags() const { return {}; }
-  // Encodes later rows with `schema`, which extends CatalogState::schema by the tags of all rows.
-  // Until then, the numbers of those tags are valid only in this process.
-  virtual void set_final_schema(const attributes::SharedSchema& /*schema*/) const {}
+  // Encodes later rows with `schema`, which has CatalogState::schema and the tags of all rows.
+  // Until then, the indexes of attributes and tags are valid only in this process.
+  virtual Status set_final_schema(const attributes::SharedSchema& /*schema*/) const { return {}; }
   // Changes when a file is modified, but also differs between copies of the same files.
   virtual std::uint64_t get_metadata_checksum() const { return 0; }
   // Returns kInvalidArgument if a file was modified after the source was opened.

@@ -7,9 +7,6 @@
 namespace kestrel::bulk_import {
 namespace {
 
-// Each conflict means that another client has added a tag.
-constexpr int kMaxTagConflictCount = 100;
-
 Result<attributes::SharedSchema> add_row_tags(attributes::SharedSchema schema,
                                               const InputScan& scan) {
   for (const pb::AttributeSchema& addition : scan.new_tags) {
@@ -27,16 +24,9 @@ Status check_row_tags(const RowSource& source, const InputScan& scan) {
 Status store_row_tags(log_client::LogClient& client, const RowSource& source,
                       const InputScan& scan) {
   if (source.get_catalog_state().schema->get_size() == 0) return {};
-  // Checks that this process numbers the attributes as the cluster does.
-  RETURN_IF_ERROR(store_schema(client, *source.get_catalog_state().schema));
-  for (int conflict_count = 0;; ++conflict_count) {
-    ASSIGN_OR_RETURN(const attributes::SharedSchema stored, fetch_schema(client));
-    ASSIGN_OR_RETURN(const attributes::SharedSchema planned, add_row_tags(stored, scan));
-    Status status = store_schema(client, *planned);
-    if (status.ok()) source.set_final_schema(planned);
-    if (!absl::IsFailedPrecondition(status) || conflict_count == kMaxTagConflictCount)
-      return status;
-  }
+  ASSIGN_OR_RETURN(const auto planned, add_row_tags(source.get_catalog_state().schema, scan));
+  ASSIGN_OR_RETURN(const attributes::SharedSchema stored, store_schema(client, planned));
+  return source.set_final_schema(stored);
 }
 
 double estimate_attribute_bytes(const attributes::SharedSchema& schema, const InputScan& scan,

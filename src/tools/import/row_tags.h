@@ -10,8 +10,8 @@ namespace kestrel::bulk_import {
 // Returns kInvalidArgument if the tags of all files together exceed the limit of an attribute.
 Status check_row_tags(const RowSource& source, const InputScan& scan);
 
-// Adds the tags to the cluster's schema, and makes `source` encode them with that. The cluster must
-// have the source's own schema. Any number of processes may call it.
+// Adds the tags to the cluster's schema, and makes `source` encode them with that. Any number of
+// processes may call it.
 Status store_row_tags(log_client::LogClient& client, const RowSource& source,
                       const InputScan& scan);
 

@@ -33,17 +33,6 @@ Result<pb::Write> make_schema_write(const SharedSchema& schema,
   return write;
 }
 
-bool starts_with_schema(const attributes::Schema& schema, const attributes::Schema& prefix) {
-  for (attributes::AttributeIndex index = 0; index < prefix.get_size(); ++index) {
-    const pb::Attribute& attribute = prefix.get_attribute(index);
-    if (schema.find_attribute(attribute.name()) != index) return false;
-    for (attributes::TagIndex tag_index = 0; const std::string& tag : attribute.tags()) {
-      if (schema.find_tag(index, tag) != tag_index++) return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 Result<SharedSchema> fetch_schema(log_client::LogClient& client) {
@@ -57,20 +46,19 @@ Result<SharedSchema> merge_schema(const SharedSchema& schema, const pb::Attribut
   return attributes::extend_schema(schema, write);
 }
 
-Status store_schema(log_client::LogClient& client, const attributes::Schema& planned) {
-  if (planned.get_size() == 0) return {};
-  // The second round finds nothing to add, and checks the indexes that the log has assigned.
-  while (true) {
+Result<SharedSchema> store_schema(log_client::LogClient& client, const SharedSchema& planned) {
+  if (planned->get_size() == 0) return planned;
+  Status status;
+  for (SharedSchema previous;;) {
     ASSIGN_OR_RETURN(const SharedSchema stored, fetch_schema(client));
-    ASSIGN_OR_RETURN(const pb::Write write, make_schema_write(stored, planned.get_message()));
-    ASSIGN_OR_RETURN(const SharedSchema merged, attributes::extend_schema(stored, write));
-    if (!starts_with_schema(*merged, planned)) {
-      return absl::FailedPreconditionError(
-          "another client has added attributes or tags since the import started; no image was "
-          "imported. Run `kestrel import --abort`, and then the import again");
-    }
-    if (merged == stored) return {};
-    RETURN_IF_ERROR(append_write(client, write));
+    ASSIGN_OR_RETURN(const pb::Write write, make_schema_write(stored, planned->get_message()));
+    if (attributes::extend_schema(stored, write).value_or(nullptr) == stored) return stored;
+    // A write fails if another has taken its indexes, which happens a bounded number of times.
+    if (!status.ok() &&
+        previous->get_message().ByteSizeLong() == stored->get_message().ByteSizeLong())
+      return status;
+    previous = stored;
+    status = append_write(client, write);
   }
 }
 

@@ -1,5 +1,5 @@
-// An import encodes values with a schema that extends the cluster's, and stores that extension once
-// its input has been checked.
+// An import first encodes values with a schema of its own. Once its input has been checked, it adds
+// that to the cluster's, whose indexes it then uses.
 #pragma once
 
 #include "cluster/attributes/schema.h"
@@ -14,8 +14,9 @@ Result<attributes::SharedSchema> fetch_schema(log_client::LogClient& client);
 Result<attributes::SharedSchema> merge_schema(const attributes::SharedSchema& schema,
                                               const pb::AttributeSchema& addition);
 
-// Appends what the cluster lacks of `planned`. Returns kFailedPrecondition if the cluster has
-// meanwhile given one of its indexes to another attribute or tag. Repeating a call changes nothing.
-Status store_schema(log_client::LogClient& client, const attributes::Schema& planned);
+// Appends what the cluster lacks of `planned`, and returns the cluster's schema, which may number
+// it differently. Repeating a call changes nothing.
+Result<attributes::SharedSchema> store_schema(log_client::LogClient& client,
+                                              const attributes::SharedSchema& planned);
 
 }  // namespace kestrel::bulk_import

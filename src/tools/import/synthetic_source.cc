@@ -93,6 +93,21 @@ class SyntheticSource final : public RowSource {
                                              start_time_ms);
   }
 
+  // The generator's values have fixed indexes.
+  Status set_final_schema(const attributes::SharedSchema& schema) const override {
+    for (int index = 0; const pb::Attribute& own : state_.schema->get_message().attributes()) {
+      const pb::Attribute& stored = schema->get_attribute(index++);
+      if (stored.name() == own.name() &&
+          std::ranges::mismatch(own.tags(), stored.tags()).in1 == own.tags().end()) {
+        continue;
+      }
+      return absl::FailedPreconditionError(
+          "synthetic attributes need a cluster without other attributes or tags; no image was "
+          "imported");
+    }
+    return {};
+  }
+
   std::string describe_row(RowLocation location) const override {
     return fmt::format("synthetic row {}",
                        location / kMaxRowsPerFile * kRowsPerFile + location % kMaxRowsPerFile);

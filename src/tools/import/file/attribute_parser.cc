@@ -52,14 +52,23 @@ std::optional<Field> ImportSchema::find_field(std::string_view name) const {
   return fields_[std::ranges::find(normalized_names_, normalized) - normalized_names_.begin()];
 }
 
+std::uint8_t ImportSchema::get_attribute_index(Field field) const {
+  const MutexLock lock(mutex_);
+  const attributes::Schema& schema = final_schema_ != nullptr ? *final_schema_ : *declared_;
+  const auto index = schema.find_attribute(get_field_name(field));
+  KESTREL_CHECK(index.has_value(), "the schema lacks attribute {}", get_field_name(field));
+  return *index;
+}
+
 Result<attributes::TagIndex> ImportSchema::encode_tag(Field field, std::string_view tag) {
+  const std::uint8_t attribute = get_attribute_index(field);
   const MutexLock lock(mutex_);
   if (final_schema_ != nullptr) {
-    if (const auto index = final_schema_->find_tag(field - kFieldCount, tag)) return *index;
+    if (const auto index = final_schema_->find_tag(attribute, tag)) return *index;
     return absl::InvalidArgumentError("the file has changed since it was first read");
   }
   std::string bitmap;
-  RETURN_IF_ERROR(encoder_.add_tag(field - kFieldCount, tag, bitmap));
+  RETURN_IF_ERROR(encoder_.add_tag(attribute, tag, bitmap));
   return attributes::list_tags(bitmap)[0];
 }
 
@@ -82,7 +91,16 @@ void ImportSchema::set_final_schema(attributes::SharedSchema schema) {
   final_schema_ = std::move(schema);
 }
 
-Result<std::uint64_t> AttributeParser::parse_number(Field field, std::string_view text,
+AttributeParser::AttributeParser(ImportSchema& schema, const PathValues& path_values,
+                                 AttributeTable& table)
+    : schema_(schema), path_values_(path_values), table_(table) {
+  for (const Field field : schema.get_fields())
+    indexed_fields_.emplace_back(schema.get_attribute_index(field), field);
+  std::ranges::sort(indexed_fields_);
+}
+
+Result<std::uint64_t> AttributeParser::parse_number(std::uint8_t attribute, Field field,
+                                                    std::string_view text,
                                                     AttributeValues& values) {
   const bool is_integer = schema_.get_attribute(field).type() == pb::ATTRIBUTE_TYPE_INTEGER;
   const std::optional<std::int32_t> number =
@@ -91,14 +109,13 @@ Result<std::uint64_t> AttributeParser::parse_number(Field field, std::string_vie
     return make_error(StatusCode::kInvalidArgument, "{} is not {}", quote_text(text),
                       is_integer ? "an integer from -2147483648 to 2147483647" : "true or false");
   }
-  values.push_back({static_cast<std::uint8_t>(field - kFieldCount),
-                    is_integer ? AttributeKind::kInteger : AttributeKind::kBoolean, 0,
+  values.push_back({attribute, is_integer ? AttributeKind::kInteger : AttributeKind::kBoolean, 0,
                     static_cast<std::uint32_t>(*number)});
   return values.back().bits;
 }
 
-Result<std::uint64_t> AttributeParser::parse_tags(Field field, std::string_view text,
-                                                  AttributeValues& values) {
+Result<std::uint64_t> AttributeParser::parse_tags(std::uint8_t attribute, Field field,
+                                                  std::string_view text, AttributeValues& values) {
   const auto make_syntax_error = [&] {
     return make_error(StatusCode::kInvalidArgument,
                       R"({} is not a JSON array of strings, such as ["red","blue"])",
@@ -107,7 +124,6 @@ Result<std::uint64_t> AttributeParser::parse_tags(Field field, std::string_view 
   simdjson::dom::array array;
   if (json_parser_.parse(text.data(), text.size()).get(array) != simdjson::SUCCESS)
     return make_syntax_error();
-  const auto attribute = static_cast<std::uint8_t>(field - kFieldCount);
   std::array<std::uint32_t, kTagWordCount> words{};
   std::uint64_t checksum = 0;
   for (const simdjson::dom::element item : array) {
@@ -135,15 +151,15 @@ Result<std::uint64_t> AttributeParser::parse_tags(Field field, std::string_view 
 
 Status AttributeParser::parse_values(const RawRow& raw, ImageRow& row) {
   AttributeValues values;
-  for (const Field field : schema_.get_fields()) {
+  for (const auto& [index, field] : indexed_fields_) {
     std::string_view text = trim_value(raw.texts[field]);
     if (text.empty()) text = trim_value(path_values_[field]);
     if (text.empty()) continue;
     const pb::Attribute& attribute = schema_.get_attribute(field);
     const std::size_t word_count = values.size();
     const Result<std::uint64_t> checksum = attribute.type() == pb::ATTRIBUTE_TYPE_TAGS
-                                               ? parse_tags(field, text, values)
-                                               : parse_number(field, text, values);
+                                               ? parse_tags(index, field, text, values)
+                                               : parse_number(index, field, text, values);
     if (!checksum.ok()) {
       return make_error(StatusCode::kInvalidArgument, "{}: {}", attribute.name(),
                         get_message(checksum.status()));

@@ -28,11 +28,13 @@ class ImportSchema {
   }
   std::span<const Field> get_fields() const { return fields_; }
 
+  // Returns the index that the values of `field` have now.
+  std::uint8_t get_attribute_index(Field field) const;
   // Until set_final_schema, a new tag gets a number that only this process knows.
   Result<attributes::TagIndex> encode_tag(Field field, std::string_view tag);
   // Returns the declarations of the attributes with such tags, and those tags.
   pb::AttributeSchema list_new_tags() const;
-  // `schema` must extend the first one, and have every tag of the rows that are parsed later.
+  // `schema` must have the attributes of the first one, and every tag of the later rows.
   void set_final_schema(attributes::SharedSchema schema);
 
  private:
@@ -47,8 +49,7 @@ class ImportSchema {
 // Parses the rows of one block. Borrows its arguments. Not thread-safe.
 class AttributeParser {
  public:
-  AttributeParser(ImportSchema& schema, const PathValues& path_values, AttributeTable& table)
-      : schema_(schema), path_values_(path_values), table_(table) {}
+  AttributeParser(ImportSchema& schema, const PathValues& path_values, AttributeTable& table);
 
   // Sets row.attribute_id and row.position as bulk_import::RowBlock specifies. An error names the
   // attribute and its value.
@@ -56,13 +57,16 @@ class AttributeParser {
 
  private:
   // Both append the value's words, and return its checksum.
-  Result<std::uint64_t> parse_number(Field field, std::string_view text, AttributeValues& values);
-  Result<std::uint64_t> parse_tags(Field field, std::string_view text, AttributeValues& values);
+  Result<std::uint64_t> parse_number(std::uint8_t attribute, Field field, std::string_view text,
+                                     AttributeValues& values);
+  Result<std::uint64_t> parse_tags(std::uint8_t attribute, Field field, std::string_view text,
+                                   AttributeValues& values);
 
   ImportSchema& schema_;
   const PathValues& path_values_;
   AttributeTable& table_;
   simdjson::dom::parser json_parser_;
+  std::vector<std::pair<std::uint8_t, Field>> indexed_fields_;  // By ascending attribute index.
   std::array<absl::flat_hash_map<std::string, attributes::TagIndex>, kAttributeSlotCount> tags_;
 };
 

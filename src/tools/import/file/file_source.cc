@@ -121,8 +121,9 @@ class FileSource final : public bulk_import::RowSource {
   }
   Status check_unknown_fields() const override { return unknown_fields_.check_all_ignored(); }
   pb::AttributeSchema list_new_tags() const override { return schema_.list_new_tags(); }
-  void set_final_schema(const attributes::SharedSchema& schema) const override {
+  Status set_final_schema(const attributes::SharedSchema& schema) const override {
     schema_.set_final_schema(schema);
+    return {};
   }
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 

@@ -249,9 +249,11 @@ Result<std::size_t> read_versions(const std::vector<InputPath>& paths, std::size
   return item_count;
 }
 
-// Adds the files' tags to state.schema. Returns the line count.
+// Adds the files' tags to state.schema. Returns the line count. `checksum` covers the lines, since
+// the indexes of their values depend on when the cluster's schema was read.
 Result<std::size_t> read_merchant_attributes(const std::vector<InputPath>& paths,
-                                             bulk_import::CatalogState& state) {
+                                             bulk_import::CatalogState& state,
+                                             std::uint64_t& checksum) {
   gateway::AttributeReader reader(state.schema);
   std::size_t line_count = 0;
   for (const InputPath& path : paths) {
@@ -259,6 +261,8 @@ Result<std::size_t> read_merchant_attributes(const std::vector<InputPath>& paths
       if (line_count++ % gateway::kMaxItemCount == 0) state.writes.emplace_back();
       reader.read_change(line, pb::ATTRIBUTE_TARGET_MERCHANT,
                          *state.writes.back().mutable_change_merchant_attributes()->add_changes());
+      if (!line.has_error())
+        checksum = compute_checksum(std::to_string(line.compute_fingerprint()), checksum);
     }));
   }
   pb::Write extension;
@@ -276,8 +280,9 @@ Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
   RETURN_IF_ERROR(check_paths(files.versions, {"agehours"}, unknown_fields));
   bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
   state.schema = options.schema;
+  std::uint64_t checksum = 0;
   ASSIGN_OR_RETURN(const auto attribute_line_count,
-                   read_merchant_attributes(files.merchant_attributes, state));
+                   read_merchant_attributes(files.merchant_attributes, state, checksum));
   if (attribute_line_count > 0)
     fmt::print("Read the attributes of {} merchants.\n", attribute_line_count);
   ASSIGN_OR_RETURN(const auto product_count, read_delistings(files.delistings, state.writes));
@@ -286,9 +291,9 @@ Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
   ASSIGN_OR_RETURN(const auto version_count,
                    read_versions(files.versions, options.max_version_count, state));
   if (version_count > 0) fmt::print("Read {} versions.\n", version_count);
-  std::uint64_t checksum = 0;
   for (const pb::Write& write : state.writes) {
-    checksum = compute_checksum(write.SerializeAsString(), checksum);
+    if (!write.has_change_merchant_attributes())
+      checksum = compute_checksum(write.SerializeAsString(), checksum);
   }
   if (!files.rules.empty() || !files.delistings.empty()) {
     fmt::print("Read the rules of {} merchants, and {} delisted products. Checksum: {:016x}\n",
