@@ -318,5 +318,8 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [site-loss](site-loss.md): Restoring a lost site from its object store
 - [product-attributes](product-attributes.md): Product attributes: columns, changes and the cost of filters
 - [attribute-writes](attribute-writes.md): Attributes: the schema, merchants' values and versions
+- [keep-unchanged](keep-unchanged.md): Replacements that keep unchanged images
+- [parquet](parquet.md): Converting Parquet data sets
+- [pair-projection](pair-projection.md): A projection fitted on pairs of photos
 - [request-tracing](request-tracing.md): From a request ID to the node that delayed the search
 - [incremental-backups](incremental-backups.md): Incremental backups, and going back to a position

@@ -91,3 +91,14 @@ per change, so the import reads the log again and refuses. Test: `VersionIsRejec
 
 They counted toward an attribute's 256. The log could renumber the other changes' tags itself, but its records would then depend on values, which an
 erasure overwrites. It instead returns the write with the stale indexes, and the gateway sends it again without their values. That costs one more append, only for a write with a new tag.
+
+## An import beside new tags
+
+An import numbered an export's attributes and tags at its start, and failed if a client took one of those indexes while it read the rows. Storing the
+schema first would have left permanent declarations behind after bad input. The import now adds its names once the input is checked, and adopts the cluster's indexes.
+
+## The builder's tables
+
+A build holds 8 B per value, and up to 2 KB per row, which the row limits did not count. Counting them would make partitions depend on their values, and a full cold
+one would be divided again at each rebuild. Arrays above 1/256 of the budget instead lie in scratch files, which stay cached while memory is free. The bit planes that the build writes are
+still uncounted. They are as large as on a search node.

@@ -8,9 +8,9 @@ import numpy as np
 import torch
 from numpy.random import Generator
 
+from kestrel_search.encoding import DIMENSION
 from photo_search.encoder import INPUT_SIZE, ResNetEncoder
 from photo_search.fashion_mnist import Pixels, read_photos
-from photo_search.reduction import Reduction
 
 from .corpus import QUERY_COUNT, Corpus, Vectors, normalize_vectors
 from .shapes import assemble_corpus
@@ -44,7 +44,8 @@ def make_photos(random: Generator, row_count: int) -> Corpus:
     products = np.arange(len(catalog)).repeat(PHOTOS_PER_PRODUCT)
     images = [catalog[products], random.choice(catalog, QUERY_COUNT), read_photos("t10k")]
     features = compute_augmented_features(random, np.concatenate(images))
-    reduced = Reduction.fit_features(features).project_features(features)
+    centered = features - features.mean(axis=0)
+    reduced = centered @ np.linalg.eigh(centered.T @ centered)[1][:, -DIMENSION:]
     vectors, stored, absent = np.split(
         normalize_vectors(reduced), [len(products), len(products) + QUERY_COUNT]
     )

@@ -77,3 +77,12 @@ def test_second_upload_is_refused_and_keeps_the_reduction(client, reduction_path
     with pytest.raises(ValueError, match=f"must be empty.*{PHOTO_COUNT} images"):
         pipeline.upload_catalog(client, encode_pixels, reduction_path, 100)
     assert reduction_path.read_bytes() == expected_content
+
+
+def test_higher_match_score_accepts_fewer_items(client, reduction_path):
+    rows = pipeline.measure_match_scores(client, encode_pixels, reduction_path, 100)
+    assert [row.false_match_rate for row in rows] == [1, *pipeline.FALSE_MATCH_RATES]
+    assert [row.score for row in rows] == sorted({row.score for row in rows})
+    match_rates = [row.match_rate for row in rows]
+    assert match_rates == sorted(match_rates, reverse=True)
+    assert match_rates[0] > 0.3 and match_rates[0] > match_rates[-1]

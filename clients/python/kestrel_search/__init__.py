@@ -18,6 +18,7 @@ from kestrel_search.models import (
     VisibilityChange,
     WriteResult,
 )
+from kestrel_search.projection import Projection
 
 __all__ = [
     "ApiError",
@@ -33,6 +34,7 @@ __all__ = [
     "Hit",
     "Image",
     "KestrelError",
+    "Projection",
     "Rules",
     "SearchResult",
     "UnavailableError",

@@ -34,7 +34,10 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("--query-count", type=parse_count, default=100, help="used without PHOTO")
     search.add_argument("--max-per-merchant", type=parse_count, default=2)
     search.add_argument("--output", type=Path, default=Path("results.html"))
-    for command in (upload, search):
+    calibrate = commands.add_parser("calibrate", help="print candidates for match_score")
+    calibrate.set_defaults(run_command=run_calibrate)
+    calibrate.add_argument("--query-count", type=parse_count, default=2000)
+    for command in (upload, search, calibrate):
         command.add_argument("--reduction", type=Path, default=Path("reduction.npz"))
     arguments = parser.parse_args()
     for name in ("KESTREL_URL", "KESTREL_KEY"):
@@ -61,6 +64,14 @@ def run_search(client: Client, arguments: argparse.Namespace) -> None:
     print(f"Wrote {arguments.output}")
     if (precision := pipeline.compute_category_precision(results)) is not None:
         print(f"{precision:.1%} of the hits of {len(results)} queries have the query's category")
+
+
+def run_calibrate(client: Client, arguments: argparse.Namespace) -> None:
+    encode = ResNetEncoder().compute_features
+    rows = pipeline.measure_match_scores(client, encode, arguments.reduction, arguments.query_count)
+    print("match_score  absent items that reach it  stored items found first with it")
+    for row in rows:
+        print(f"{row.score:11.3f}  {row.false_match_rate:26.0%}  {row.match_rate:32.0%}")
 
 
 def main() -> None:
