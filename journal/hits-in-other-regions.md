@@ -45,7 +45,8 @@ That takes the cosine between a hit's offset from its centroid and the query's:
 | 0.5 (in use) | 0.993 | 0% |
 | 0.7 | 0.996 | 0% |
 
-An index never uses more than its own base, so its calibration and the searches of the own partition are unchanged.
+An index never uses more than its own base, so its calibration and the searches of the own partition are unchanged. In another full
+partition, the counted work grows by 0% to 8%, most for a buyer who sees a tenth.
 
 ## The size of a hot row (K58)
 

@@ -104,7 +104,8 @@ Status write_attribute_file(const TaskContext& context, const columns::Attribute
   reference.set_key(segment.index_file().key() + ".attributes");
   reference.set_size_bytes(bytes.size());
   reference.set_checksum(compute_checksum(bytes));
-  segment.set_attribute_memory_bytes(attributes.get_memory_bytes());
+  segment.set_attribute_memory_bytes(attributes.get_memory_bytes() +
+                                     attributes.estimate_summary_bytes());
   return context.store.put_object(reference.key(), bytes);
 }
 
