@@ -323,3 +323,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [pair-projection](pair-projection.md): A projection fitted on pairs of photos
 - [request-tracing](request-tracing.md): From a request ID to the node that delayed the search
 - [incremental-backups](incremental-backups.md): Incremental backups, and going back to a position
+- [appending-imports](appending-imports.md): Importing more than once, snapshot versions, and higher versions that win

@@ -171,7 +171,7 @@ class CatalogImport {
       if (write.has_change_merchant_attributes())
         attributes::translate_changes(*state_.schema, *schema,
                                       *write.mutable_change_merchant_attributes());
-      if (stores_versions(write)) {
+      if (stores_versions(write) || write.has_change_merchant_attributes()) {
         RETURN_IF_ERROR(read_overrides());
         // Only once, because it may read the input.
         if (write.has_import_versions() && !std::exchange(has_checked_moves, true))
@@ -335,10 +335,17 @@ class CatalogImport {
       // write if a conflict may have arisen after checked_position.
       if (stores_versions(write)) RETURN_IF_ERROR(version_conflicts_.check_items());
       if (write.has_import_versions()) *write.mutable_import_versions() = select_versions(write);
+      // They would not apply, but the record would hold them.
+      if (write.has_change_merchant_attributes()) {
+        manifest::erase_matching(
+            *write.mutable_change_merchant_attributes()->mutable_changes(),
+            [&](const auto& change) { return erased_merchant_ids_.contains(change.id()); });
+      }
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
       if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&
-          write.change_visibility().changes().empty() && !write.has_change_merchant_attributes())
+          write.change_visibility().changes().empty() &&
+          write.change_merchant_attributes().changes().empty())
         return {};
       *write.mutable_import_origin() = origin_;
       Status status = append_write(client_, write);
@@ -357,6 +364,8 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
+          const auto& erased_ids = record.write().erase().merchant_ids();
+          erased_merchant_ids_.insert(erased_ids.begin(), erased_ids.end());
           if (record.last_position() > initial_.position) add_differing_merchants(record.write());
           // A committed import can no longer be refused.
           const bool may_refuse = step_ != ImportStep::kSupersession;
@@ -470,6 +479,7 @@ class CatalogImport {
   const ImportStep step_;
   const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
   absl::flat_hash_set<MerchantId> differing_merchant_ids_;  // Kept, with other rules.
+  absl::flat_hash_set<MerchantId> erased_merchant_ids_;
   VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
