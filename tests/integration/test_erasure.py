@@ -1,5 +1,6 @@
 """`POST /v1/admin/erasures`, judged by a scan of every byte of every file."""
 
+import json
 import shutil
 
 import pytest
@@ -10,7 +11,8 @@ from tests.harness.polling import wait_until
 from tests.harness.served_cluster import ServedCluster
 from tests.integration import erased_catalog as catalog
 from tests.integration.scenarios import assert_found
-from tests.integration.test_backup import prepare_restored_cluster
+from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
+from tests.integration.test_incremental_backup import add_backup
 from tests.integration.test_s3_policies import create_credentials, read_statements
 from tests.integration.test_site_loss import lose_site, wait_for_metric
 
@@ -195,3 +197,59 @@ def test_replica_with_an_old_disk_redacts_it_again(start_cluster, tmp_path):
     cluster.wait_until_ready()
     wait_until(lambda: not scan_files([directory], catalog.ERASED_PATTERNS), "redaction", 60, 0.5)
     catalog.assert_erased(cluster.directory)
+
+
+@pytest.mark.parametrize("should_trim", [False, True])
+def test_backup_series_loses_the_data_with_its_older_backups(start_cluster, tmp_path, should_trim):
+    cluster = start_site(start_cluster, SMALL_FILES | {"log.trim": should_trim})
+    series = tmp_path / "series"
+    catalog.store_catalog(cluster.gateway)
+    add_backup(cluster, series)
+    assert scan_files([series], catalog.ERASED_PATTERNS)
+    catalog.wait_until_done(cluster.gateway, catalog.request_erasure(cluster.gateway))
+    add_backup(cluster, series, "--keep", 1)
+    catalog.assert_erased(series)
+    cluster.stop_cluster()
+    with prepare_restored_cluster(tmp_path / "new", "--input", series) as restored:
+        catalog.assert_rest_is_served(restored)
+        catalog.assert_erased(restored.directory)
+
+
+def test_restore_passes_an_erasure_or_stops_before_its_data(start_cluster, tmp_path):
+    cluster = start_site(start_cluster, SMALL_FILES)
+    add_backup(cluster, tmp_path / "series")
+    position = catalog.store_catalog(cluster.gateway)
+    erasure_id = catalog.request_erasure(cluster.gateway)
+    catalog.wait_until_done(cluster.gateway, erasure_id)
+    cluster.stop_cluster()
+
+    store = cluster.directory / "store"
+    options = ["--input", tmp_path / "series", "--archive", store]
+    for index, input_options in enumerate([options, ["--input", store]]):
+        refused = prepare_empty_cluster(tmp_path / f"refused-{index}")
+        with pytest.raises(RuntimeError, match=f"the positions from {erasure_id} on"):
+            refused.run_cli("restore", *input_options, "--to-position", position)
+    with prepare_restored_cluster(tmp_path / "new", *options) as restored:
+        catalog.wait_until_done(restored.gateway, erasure_id)
+        catalog.assert_rest_is_served(restored)
+        catalog.assert_erased(restored.directory)
+
+
+@pytest.mark.parametrize("options", [[], ["--append"]])
+def test_import_of_older_files_brings_nothing_back(start_cluster, tmp_path, options):
+    cluster = start_site(start_cluster, {"controller.gc_delay_s": 0})
+    catalog.store_catalog(cluster.gateway)
+    catalog.wait_until_done(cluster.gateway, catalog.request_erasure(cluster.gateway))
+    images = [*catalog.MERCHANT_IMAGES, *catalog.PRODUCT_IMAGES, catalog.IMAGE_COPIES[0]]
+    rows = [
+        {name: value for name, value in image.items() if name != "attributes"}
+        | {"uploaded_at": "2020-01-01T00:00:00Z"}
+        for image in [*images, make_image(9000)]
+    ]
+    (tmp_path / "images.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    cluster.run_cli("import", *options, "--jsonl", tmp_path / "images.jsonl")
+    catalog.assert_rest_is_served(cluster, extra_image_count=1)
+    # The import's own files hold the rows until they are rebuilt or collected.
+    wait_until(
+        lambda: not scan_files([cluster.directory], catalog.ERASED_PATTERNS), "no copy", 90, 1
+    )

@@ -260,6 +260,8 @@ std::optional<pb::Manifest> ErasureClient::plan_manifest(int leader) {
     node.set_role("log");
     const auto& peer = log_.get_machine(SimulatedLog::get_index(member.name)).process;
     if (!peer) continue;
+    (*node.mutable_metrics())["log_stored_position"] =
+        peer->get_tail_writer().get_stored_position(status.term);
     node.mutable_file_erasure()->set_position(peer->get_status().redaction.id);
     *node.mutable_store_erasure() = peer->get_store_redactor().get_report();
   }

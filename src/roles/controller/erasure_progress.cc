@@ -32,10 +32,20 @@ void start_batch(LogPosition position, TimeMs time_ms, pb::Manifest& next) {
   next.set_refresh_position(std::max(next.refresh_position(), position));
 }
 
-void finish_rebuilds(TimeMs time_ms, pb::Manifest& next) {
+// A restore from the store must not find redacted records without their erasure.
+bool is_stored(const summary::ErasureView& view, LogPosition position) {
+  const auto leader =
+      std::ranges::find(view.nodes, view.cluster.leader_name(), &pb::NodeStatus::name);
+  if (leader == view.nodes.end()) return false;
+  const auto metric = leader->metrics().find("log_stored_position");
+  return metric != leader->metrics().end() && metric->second >= static_cast<double>(position);
+}
+
+void finish_rebuilds(const summary::ErasureView& view, pb::Manifest& next) {
   pb::ErasureProgress& progress = *next.mutable_erasure();
   if (progress.rebuilt_position() == progress.batch_position() ||
-      time_ms < progress.batch_time_ms() + kMinRedactionDelayMs ||
+      view.cluster.log_time_ms() < progress.batch_time_ms() + kMinRedactionDelayMs ||
+      !is_stored(view, progress.batch_position()) ||
       !summary::list_unrebuilt_parts(next, progress.batch_position()).empty()) {
     return;
   }
@@ -65,10 +75,9 @@ void finish_purge(const summary::ErasureView& view, pb::ErasureProgress& progres
 bool advance_erasures(const log_client::ErasureRequests& requests, const summary::ErasureView& view,
                       pb::Manifest& next) {
   if (requests.empty()) return false;
-  const TimeMs time_ms = view.cluster.log_time_ms();
   finish_purge(view, *next.mutable_erasure());
-  finish_rebuilds(time_ms, next);
-  start_batch(requests.rbegin()->position(), time_ms, next);
+  finish_rebuilds(view, next);
+  start_batch(requests.rbegin()->position(), view.cluster.log_time_ms(), next);
   return next.erasure().SerializeAsString() != view.manifest.erasure().SerializeAsString();
 }
 

@@ -23,6 +23,7 @@ class ErasureProgressTest : public testing::Test {
       nodes.emplace_back().set_name(role);
       nodes.back().set_role(role);
     }
+    (*nodes[0].mutable_metrics())["log_stored_position"] = 100;
     get_snapshot().mutable_index_file()->set_key("builds/10-1.hot");
     get_snapshot().add_row_sets()->set_key_prefix("builds/10-rows");
     requests.Add()->set_position(100);
@@ -77,6 +78,15 @@ TEST_F(ErasureProgressTest, RedactionWaitsUntilNoReadPrecedesTheErasure) {
   rebuild_snapshot();
   EXPECT_EQ(advance_by(4000).rebuilt_position(), 0);
   EXPECT_EQ(advance_by(1000).rebuilt_position(), 100);
+}
+
+TEST_F(ErasureProgressTest, RedactionWaitsUntilTheStoreHasTheErasure) {
+  rebuild_snapshot();
+  double& stored_position = nodes[0].mutable_metrics()->at("log_stored_position");
+  stored_position = 99;
+  EXPECT_EQ(advance_by(9000).rebuilt_position(), 0);
+  stored_position = 100;
+  EXPECT_EQ(advance_by(0).rebuilt_position(), 100);
 }
 
 TEST_F(ErasureProgressTest, LaterRequestsShareOneBatchAfterAnInterval) {

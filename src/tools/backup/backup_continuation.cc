@@ -5,6 +5,7 @@
 #include "cluster/archive/checkpoint.h"
 #include "cluster/record/redaction.h"
 #include "tools/backup/chunk_writer.h"
+#include "tools/backup/erased_records.h"
 #include "tools/backup/log_objects.h"
 
 namespace kestrel::backup {
@@ -66,6 +67,7 @@ Result<std::unique_ptr<BackupContinuation>> BackupContinuation::open(
     if (absl::IsDataLoss(status)) return explain_gap(*cluster_store, backup.position(), status);
     RETURN_IF_ERROR(status);
     continuation->records_->truncate_history(descriptor.position());
+    RETURN_IF_ERROR(check_records_not_erased(*continuation->records_, backup.position()));
   }
   // Only a later record shows that the store has every write up to max_time_ms.
   if (!point.max_time_ms || point.max_position || descriptor.position() < stored_position)

@@ -11,6 +11,7 @@
 #include "cluster/manifest/expiry.h"
 #include "cluster/manifest/update.h"
 #include "tools/backup/chunk_writer.h"
+#include "tools/backup/erased_records.h"
 
 namespace kestrel::backup {
 namespace {
@@ -32,6 +33,9 @@ Result<std::unique_ptr<LostStore>> LostStore::open(std::shared_ptr<store::Object
   RETURN_IF_ERROR(lost->select_checkpoint());
   const Status status = lost->replay_manifest();
   if (!status.ok()) return lost->explain_replay_error(status);
+  RETURN_IF_ERROR(check_records_not_erased(
+      *lost->records_,
+      std::min(lost->get_log_position(), manifest::find_replay_position(lost->manifest_))));
   return lost;
 }
 

@@ -62,6 +62,7 @@ Status StoredRecords::read_head(std::optional<LogPosition> max_position) {
                         position, *max_position);
     }
     history_ = archive::truncate_history(tail->history(), max_position.value_or(position));
+    head_position_ = position;
     embedding_model_ = tail->embedding_model();
     return {};
   }

@@ -31,6 +31,11 @@ class StoredRecords {
   // The setting of the leader that wrote the head.
   const std::string& get_embedding_model() const { return embedding_model_; }
   void truncate_history(LogPosition last_position);
+  // Of the head, however the history was truncated.
+  LogPosition get_head_position() const { return head_position_; }
+  Result<std::unique_ptr<StoredRecords>> open_whole_history() const {
+    return open(store_, head_position_);
+  }
 
   // Visits, in order, the records that end within `range` and the positions that the store lacks.
   Status visit_records(archive::ChunkRange range, const RecordVisitor& visit_record,
@@ -52,6 +57,7 @@ class StoredRecords {
   // The position before the first one of each chunk and tail object.
   std::set<LogPosition> object_starts_;
   pb::RecordHistory history_;
+  LogPosition head_position_ = 0;
   std::string embedding_model_;
 };
 
