@@ -33,6 +33,8 @@ TEST_TARGETS = {
     "backup": "backup_test",
     "manifest": "manifest_test",
     "planner": "planner_test",
+    "controller": "controller_test",
+    "replica": "replica_test",
 }
 VIOLATION_PATTERN = re.compile(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", re.S)
 FAILED_TEST_PATTERN = re.compile(r"FAILED  \] (\w+\.[\w/]+)")

@@ -57,7 +57,7 @@ class StoreRedactorTest : public testing::Test {
 
   bool holds_vector(const std::string& key, ImageId image_id) const {
     const std::string vector(sizeof(HalfVector), static_cast<char>(image_id));
-    return store->get_object(key)->find(vector) != std::string::npos;
+    return store->get_object(key).value_or("").find(vector) != std::string::npos;
   }
 
   TemporaryDirectory directory;
