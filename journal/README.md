@@ -316,6 +316,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [withheld-clock-step](withheld-clock-step.md): A forward step of the majority's clocks could not be undone
 - [new-log-does-not-recover](new-log-does-not-recover.md): A new log did not recover in one simulated run
 - [site-loss](site-loss.md): Restoring a lost site from its object store
+- [erasure](erasure.md): Erasure
 - [product-attributes](product-attributes.md): Product attributes: columns, changes and the cost of filters
 - [attribute-writes](attribute-writes.md): Attributes: the schema, merchants' values and versions
 - [keep-unchanged](keep-unchanged.md): Replacements that keep unchanged images
