@@ -102,3 +102,14 @@ schema first would have left permanent declarations behind after bad input. The 
 A build holds 8 B per value, and up to 2 KB per row, which the row limits did not count. Counting them would make partitions depend on their values, and a full cold
 one would be divided again at each rebuild. Arrays above 1/256 of the budget instead lie in scratch files, which stay cached while memory is free. The bit planes that the build writes are
 still uncounted. They are as large as on a search node.
+
+## Removals beside versioned changes
+
+Measured on 20,000 images, on 6 cores of a machine at a load average of 60 to 75, in three alternating runs of 8 s. Eight clients send versioned changes with idempotency keys. Cells
+are the worst run's median and maximum in ms. Nothing was refused, and after 3.2M changes the table of uploads' versions held only the 1,226 of the replacements.
+
+| Changes per second | Delisting acknowledged | Delisting searchable | `PUT` of 4 images | With `keep_unchanged` |
+|---|---|---|---|---|
+| 0 | 4, 60 | 12, 70 | 3, 17 | 5, 20 |
+| 5,000 | 18, 39 | 29, 49 | 18, 40 | 23, 54 |
+| 122,000 to 132,000, unthrottled | 53, 119 | 85, 166 | 54, 90 | 123, 224 |

@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from tests.harness.disk_scan import encode_vector, scan_files
 from tests.harness.handoff_steps import HANDOFF_STEPS, hold_handoff
 from tests.harness.images import make_image, make_images, make_vector
 from tests.harness.polling import wait_until
+from tests.integration.erased_catalog import wait_until_done
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_restored_cluster
 from tests.integration.test_import_files import write_json_lines
@@ -271,7 +273,7 @@ def test_replacement_during_a_handoff(cluster, step):
     assert (image["tier"], image["attributes"]) == ("cold", {"price": 2})
 
 
-@pytest.mark.parametrize("options", [[], ["--as-uploads"]])
+@pytest.mark.parametrize("options", [[], ["--as-uploads"], ["--append"]])
 def test_later_import_changes_no_kept_image(cluster, tmp_path, options):
     gateway = cluster.gateway
     gateway.change_visibility([1], mode="public")
@@ -284,7 +286,8 @@ def test_later_import_changes_no_kept_image(cluster, tmp_path, options):
     assert sum(gateway.count_images(position)) == 2
 
 
-def test_repeated_import_spares_the_imported_images_that_were_kept(cluster, tmp_path):
+@pytest.mark.parametrize("option", ["--as-uploads", "--append"])
+def test_repeated_import_spares_the_imported_images_that_were_kept(cluster, tmp_path, option):
     gateway = cluster.gateway
     gateway.change_visibility([1], mode="public")
     rows = make_images([0, 1], product_id=0)
@@ -292,5 +295,21 @@ def test_repeated_import_spares_the_imported_images_that_were_kept(cluster, tmp_
     before = get_uploads(gateway, 0, gateway.get_status()["commit_position"])
     keep_images(gateway, 0, make_images([0]))
     path = write_json_lines(tmp_path / "second.jsonl", [*rows, make_image(3)])
-    cluster.run_cli("import", "--as-uploads", "--jsonl", path)
+    cluster.run_cli("import", option, "--jsonl", path)
     assert get_uploads(gateway, 0, gateway.get_status()["commit_position"]) == {0: before[0]}
+
+
+def test_erasure_of_a_kept_image_spares_the_others_and_their_attributes(cluster):
+    gateway = cluster.gateway
+    fill_products(cluster, [10])
+    images = make_images([10, 13, 14])
+    before = get_uploads(gateway, 10, keep_images(gateway, 10, images, attributes={"price": 990}))
+    reply = gateway.call_endpoint("POST", "/v1/admin/erasures", {"image_ids": [14]})
+    wait_until_done(gateway, reply["id"])
+    assert not scan_files([cluster.directory], {"erased": encode_vector(make_vector(14))})
+    restart_search_nodes(cluster, erase_disk=True)
+    for image_id in (10, 13):
+        assert get_image(gateway, image_id)["attributes"] == {"price": 990}
+    position = keep_images(gateway, 10, images)
+    after = get_uploads(gateway, 10, position)
+    assert (after[10], after[13], after[14][1]) == (before[10], before[13], position - 2)

@@ -308,6 +308,15 @@ def test_import_reads_every_format_and_yields_to_changes(start_cluster, tmp_path
     catalog.check_export(cluster, tmp_path / "second")
 
 
+def test_whole_number_may_have_an_exponent(tmp_path):
+    def check_prices(*prices):
+        rows = [make_image(index, price=price) for index, price in enumerate(prices)]
+        path = write_json_lines(tmp_path / "rows.jsonl", rows)
+        return check_files("--attribute", "price", "integer", "--jsonl", path)
+
+    assert check_prices("1e+05", "-1.2345678E7") == check_prices(100_000, -12_345_678)
+
+
 def test_corrupt_attribute_file_is_rebuilt(cluster):
     gateway, catalog = cluster.gateway, Catalog()
     declare_attributes(gateway)
@@ -326,6 +335,8 @@ def test_corrupt_attribute_file_is_rebuilt(cluster):
     [
         ([{"price": 9.5}], 'row 1: price: "9.5" is not an integer'),
         ([{}, {"price": 2**31}], 'row 2: price: "2147483648" is not an integer'),
+        ([{"price": "1.55e1"}], 'row 1: price: "1.55e1" is not an integer'),
+        ([{"price": "3e9"}], 'row 1: price: "3e9" is not an integer'),
         ([{"in_stock": "yes"}], 'row 1: in_stock: "yes" is not true or false'),
         ([{"colors": "red"}], 'row 1: colors: "red" is not a JSON array of strings'),
         ([{"colors": [1]}], 'row 1: colors: "[1]" is not a JSON array of strings'),

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "base/bytes.h"
 
@@ -12,8 +13,18 @@ namespace {
 static_assert(attributes::kMaxAttributeCount == kAttributeSlotCount &&
               attributes::kMaxTagCount == kTagWordCount * kTagsPerWord);
 
-// A column with missing values becomes one of floating-point numbers in pandas and R.
+// A column with missing values becomes one of floating-point numbers in pandas and R. R then writes
+// 1e+05, and Spark 1.0E7. Without an exponent, "1.000" may mean a thousand.
 std::optional<std::int32_t> parse_attribute_integer(std::string_view text) {
+  if (text.find_first_of("eE") != std::string_view::npos) {
+    double value = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+    if (error != std::errc() || end != text.end() || value != std::trunc(value) ||
+        value < INT32_MIN || value > INT32_MAX) {
+      return std::nullopt;
+    }
+    return static_cast<std::int32_t>(value);
+  }
   std::int32_t number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   const std::string_view suffix(end, text.end());
