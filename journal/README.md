@@ -72,6 +72,8 @@ are single runs on a loaded machine, and show only large effects.
 - [recovery-rule](recovery-rule.md): Replicas that return with an old or empty disk
 - [log-membership](log-membership.md): Membership changes and restarts
 - [log-retention](log-retention.md): Keeping every record in a majority's logs or the archive
+- [log-expiry](log-expiry.md): Expiring the log, and the readers of old records
+- [log-during-zone-outage](log-during-zone-outage.md): A restart of a log replica during a zone outage
 - [log-state-machine](log-state-machine.md): Commands, records and idempotency keys
 - [log-fan-out](log-fan-out.md): Delivering the log to every node
 - [visibility-rules](visibility-rules.md): Linear rule writes and a bitmap per search

@@ -1,5 +1,6 @@
 """Restarts and changes of the log's voters, beside a store that is absent or an outdated copy."""
 
+import re
 import shutil
 import time
 
@@ -129,3 +130,39 @@ def test_outdated_copy_with_a_damaged_marker_gets_no_chunk(start_cluster, tmp_pa
     new_chunks = set(cluster.directory.glob("store/log/chunks/*")) - copied_chunks
     assert not new_chunks
     wait_for_problem(cluster, "store_error", "outdated copy")
+
+
+def wait_for_risk_report(cluster, verdict):
+    def read_report():
+        with pytest.raises(RuntimeError) as error:
+            cluster.run_cli("recover-log")
+        return verdict in str(error.value) and str(error.value)
+
+    return wait_until(read_report, verdict)
+
+
+def test_recover_log_reports_the_risk_of_a_cold_start(start_cluster, tmp_path):
+    cluster = start_cluster(cluster_type=ServedCluster, log=5)
+    names = cluster.get_node_names("log")[:4]
+    fill_tiers(cluster, [], make_images([7]))
+    for name in names:
+        cluster.copy_disk(name, tmp_path / name)
+    copied_at = time.time()
+    advance_marker(cluster)
+    cluster.kill_nodes("log-4", *names)
+    cluster.start_nodes(*names)
+    assert "at most the last 2 s" in wait_for_risk_report(cluster, "logs reach the commit marker")
+
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(cluster.nodes[name].data_directory)
+        (tmp_path / name).rename(cluster.nodes[name].data_directory)
+    cluster.start_nodes(*names)
+    lost_s = time.time() - copied_at
+    report = wait_for_risk_report(cluster, "do not reach the commit marker")
+    assert int(re.search(r"at most (\d+) s", report)[1]) >= lost_s
+
+    cluster.kill_nodes(*names)
+    (cluster.directory / "store").rename(tmp_path / "store")
+    cluster.start_nodes(*names)
+    wait_for_risk_report(cluster, "cannot be compared")

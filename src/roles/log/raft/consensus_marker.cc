@@ -28,6 +28,11 @@ bool Consensus::is_store_outdated() const {
          get_marked_entry() < get_min_marker_entry();
 }
 
+bool Consensus::has_current_marker() const {
+  return (is_recovering_ || is_leader()) && commit_marker_.has_entry() && has_requested_marker() &&
+         !is_store_outdated();
+}
+
 // The voters that stored the next configuration may all have old disks now. They are at least half
 // of this one's voters, and a majority if it is sealed, so the others cannot vouch for it.
 bool Consensus::awaits_commit_marker() const {

@@ -123,6 +123,10 @@ struct ReplicaStatus {
   raft::Incarnation leader_incarnation = 0;  // Of the term of committed_entry.
   // The entry of the last observed commit marker, unless the log lacks it.
   std::optional<raft::EntryId> verified_marker_entry;
+  // Unset unless raft::Consensus::has_current_marker.
+  std::optional<bool> holds_marked_entry;
+  raft::EntryId last_entry;
+  TimeMs last_entry_time_ms = 0;
   // For these three, see the getters of raft::Consensus.
   std::uint64_t marker_request_id = 0;
   raft::EntryId min_marker_entry;

@@ -393,6 +393,10 @@ pb::ReplicaDescription LeaderService::describe_replica() const {
   description.set_is_steady(slow_leader_monitor_.is_steady());
   description.set_recovery_problem(std::string(status.recovery_problem));
   description.set_is_store_outdated(status.is_store_outdated);
+  description.set_last_entry_term(status.last_entry.term);
+  description.set_last_entry_index(status.last_entry.index);
+  description.set_last_entry_time_ms(status.last_entry_time_ms);
+  if (status.holds_marked_entry) description.set_holds_marked_entry(*status.holds_marked_entry);
   description.set_unreadable_entry_index(status.unreadable_entry.index);
   description.set_applied_position(state_machine_.get_summary().state.position);
   for (const replica::Member& member : status.members) {
