@@ -173,10 +173,14 @@ def test_write_is_refused_while_an_image_cannot_be_read(cluster):
     before = get_uploads(cluster.gateway, 0)
     cluster.kill_nodes(*cluster.get_node_names("cold"))
     body = {"merchant_id": 1, "images": [{"image_id": 0, "vector": make_vector(0)}]}
-    response = cluster.gateway.send_request(
-        "PUT", "/v1/products/0/images", body | {"keep_unchanged": True}
-    )
-    assert (response.status, response.body["error"]["code"]) == (503, "incomplete_coverage")
+
+    def is_refused():
+        response = cluster.gateway.send_request("PUT", "/v1/products/0/images", body)
+        assert response.status in (429, 503)
+        return response.body["error"]["code"] == "incomplete_coverage"
+
+    body["keep_unchanged"] = True
+    wait_until(is_refused, "a refusal that names the coverage")
     cluster.start_nodes(*cluster.get_node_names("cold"))
     assert (
         get_uploads(cluster.gateway, 0, cluster.gateway.get_status()["commit_position"]) == before

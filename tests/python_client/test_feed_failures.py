@@ -9,6 +9,7 @@ import pytest
 from change_feed import apply_events, find_differences, read_events
 from kestrel_search import ApiError, Client, UnavailableError, WriteResult
 from tests.harness.images import make_vector
+from tests.integration.test_keep_unchanged import get_image
 
 IMAGE = {"image_id": 1, "vector": make_vector(1)}
 UPLOAD = {"type": "images", "id": 1, "sequence": 1, "merchant_id": 1, "images": [IMAGE]}
@@ -61,11 +62,11 @@ def test_nesting_of_any_depth_is_skipped(mock_client):
     assert apply_events(mock_client, events) == {"invalid": 600, "applied": 1}
 
 
-@pytest.mark.parametrize("status", [409, 429, 507])
+@pytest.mark.parametrize("status", [409, 429, 503, 507])
 def test_refused_uploads_wait_behind_one_probe_and_apply_while_idle(mock_client, status):
     event_count = 100
-    error = ApiError(status, "code", "message")
-    if status == 429:
+    error = ApiError(status, "incomplete_coverage" if status == 503 else "code", "message")
+    if status in (429, 503):
         cause, error = error, UnavailableError()
         error.__cause__ = cause
     is_probed, is_saved = threading.Event(), threading.Event()
@@ -104,3 +105,15 @@ def test_verify_compares_merchant_category_and_vector(cluster):
     ):
         newest = UPLOAD | change | {"sequence": 9}
         assert list(find_differences(client, [UPLOAD, newest])) == [newest]
+
+
+def test_repeated_images_stay_in_the_cold_tier(cluster):
+    client = Client(cluster.gateway.url, cluster.admin_key)
+    client.declare_attribute("price", "integer")
+    apply_events(client, [RULES, UPLOAD])
+    uploaded_at = get_image(cluster.gateway, 1)["uploaded_at"]
+    cluster.gateway.run_handoff(int(cluster.gateway.get_status()["commit_position"]))
+    apply_events(client, [UPLOAD | {"sequence": 2, "attributes": {"price": 5}}])
+    image = get_image(cluster.gateway, 1)
+    assert (image["tier"], image["uploaded_at"]) == ("cold", uploaded_at)
+    assert image["attributes"] == {"price": 5}

@@ -151,6 +151,13 @@ def apply_event(client: Client, event: Event) -> WriteResult:
     return client.replace_rules(item_id, parse_rules(event), version=version)
 
 
+def is_deferred(error: BaseException | None) -> bool:
+    """Whether other events can apply until the cause has ended."""
+    return isinstance(error, ApiError) and (
+        error.status in (409, 429, 507) or error.code == "incomplete_coverage"
+    )
+
+
 def apply_during_outage(client: Client, event: Event) -> WriteResult:
     """Retry while the cluster is unavailable, but raise a refusal at once, as ApiError.
 
@@ -162,7 +169,7 @@ def apply_during_outage(client: Client, event: Event) -> WriteResult:
             return apply_event(client, event)
         except UnavailableError as error:
             cause = error.__cause__
-            if isinstance(cause, ApiError) and cause.status in (400, 409, 413, 429, 507):
+            if isinstance(cause, ApiError) and (cause.status in (400, 413) or is_deferred(cause)):
                 raise cause from None
             if time.monotonic() > deadline:
                 raise
@@ -212,8 +219,9 @@ def enqueue_events(events: Iterable[Event], output: queue.Queue[Event | Exceptio
 def apply_events(client: Client, events: Iterable[Event]) -> Counter[str]:
     """Return the number of applied, stale and invalid events, once all valid ones are saved.
 
-    An event gets 409 until its merchant has a mode, and 429 or 507 while the cluster is full. It is
-    retried later, so it does not hold up removals. With a queue, have it redelivered instead.
+    An event gets 409 until its merchant has a mode, 429 or 507 while the cluster is full, and 503
+    while its stored images are unreachable. It is retried later, so it does not hold up removals.
+    With a queue, have it redelivered instead.
     `client` should have retry_timeout_s=0, or it waits after 429.
     """
     counts: Counter[str] = Counter()
@@ -226,7 +234,7 @@ def apply_events(client: Client, events: Iterable[Event]) -> Counter[str]:
             counts["stale" if apply_during_outage(client, event).stale_ids else "applied"] += 1
         except (ApiError, RecursionError, TypeError, ValueError) as error:
             status = error.status if isinstance(error, ApiError) else 400
-            if status in (409, 429, 507):
+            if is_deferred(error):
                 merchant_id = event.get("merchant_id") if status == 409 else None
                 deferred.add_event(f"{status} {event['type']} {merchant_id}", event)
                 if time.monotonic() >= report_time:
