@@ -27,6 +27,9 @@ constexpr double kUsableQuotaShare = 0.9;
 // times as long as it has waited for the core.
 constexpr double kMinYieldingShare = 0.2;
 constexpr double kYieldingFactor = 1 / kMinYieldingShare - 1;
+// The thread's share changes by at most this much per second, so that a machine that is saturated
+// only for moments, as it is near its capacity, loses no time to pauses.
+constexpr double kYieldingShareRate = 0.8;
 // With more idle time than this, run-queue delay comes from bursts, and a pause helps no process.
 constexpr double kSaturatedIdleShare = 0.05;
 // While a builder gets more than this, it is the process that a pause would help.
@@ -49,8 +52,10 @@ void CpuBudget::advance_time(Clock::time_point now) {
   delay_load_ *= decay;
   background_credit_ =
       std::min(kMaxBackgroundCredit, background_credit_ + get_background_share() * elapsed);
+  const double share_change = (is_yielding_ ? -1 : 1) * kYieldingShareRate * elapsed.count();
+  min_yielding_share_ = std::clamp(min_yielding_share_ + share_change, kMinYieldingShare, 1.0);
   const double yielding_share =
-      is_yielding_ ? std::max(kMinYieldingShare, 1 - kYieldingFactor * delay_load_) : 1;
+      is_yielding_ ? std::max(min_yielding_share_, 1 - kYieldingFactor * delay_load_) : 1;
   thread_credit_ =
       std::min(kMaxThreadCredit, thread_credit_ + std::min(capacity_, yielding_share) * elapsed);
 }

@@ -63,6 +63,7 @@ class CpuBudget {
   // With either, thread_credit_ limits all reads.
   const bool has_quota_;
   bool is_yielding_ = false;
+  double min_yielding_share_ = 1;  // Falls while the thread yields, and otherwise rises.
   Clock::time_point updated_at_;
   Clock::time_point next_rare_search_at_;
   // Moving averages of shares of wall time.

@@ -327,6 +327,24 @@ TEST_F(ReadQueueTest, YieldingThreadDoesNotPauseOnAMachineWithIdleTime) {
   EXPECT_LT(ordinary.get_p99_latency(), 15ms);
 }
 
+TEST(CpuBudgetTest, YieldingThreadPausesOnlyIfTheMachineStaysSaturated) {
+  CpuBudget budget({.yields_cpu = true});
+  Clock::time_point now;
+  // The thread runs for 2 of every 5 ms, and waits for its core for the rest.
+  const auto count_pauses = [&](double idle_share, int step_count) {
+    budget.set_machine_load({.idle_share = idle_share});
+    int pause_count = 0;
+    for (int step = 0; step < step_count; ++step) {
+      budget.advance_time(now += 5ms);
+      budget.allows_foreground() ? budget.add_thread_times(2ms, 3ms) : void(++pause_count);
+    }
+    return pause_count;
+  };
+  for (int burst = 0; burst < 10; ++burst)
+    EXPECT_EQ(count_pauses(0, 80) + count_pauses(0.1, 80), 0);
+  EXPECT_GT(count_pauses(0, 400), 80);
+}
+
 TEST_F(ReadQueueTest, YieldingThreadDoesNotPauseForABuilder) {
   options_.cpu.yields_cpu = true;
   machine_load_.low_priority_share = 0.5;

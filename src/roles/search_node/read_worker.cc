@@ -111,7 +111,7 @@ void ReadWorker::sample_cpu_times(Clock::time_point now) {
   options_.cpu_meter->add_cpu_time(times.cpu_time, now);
   if (!options_.queue.cpu.yields_cpu || now < next_idle_sample_at_) return;
   next_idle_sample_at_ = now + kIdleMeterInterval;
-  queue_.get_cpu_budget().set_machine_load(idle_meter_.read_load(options_.cpu_meter->get_share()));
+  queue_.get_cpu_budget().set_machine_load(idle_meter_.read_load());
 }
 
 bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {

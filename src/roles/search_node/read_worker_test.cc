@@ -58,14 +58,16 @@ class ReadWorkerTest : public testing::Test {
     return future;
   }
 
-  // Replaces the first worker, keeps it busy for a second and returns the share of a core it used.
-  double measure_cpu_share(const CpuBudget::Options& cpu_options) {
+  // Replaces the first worker, keeps it busy for `warmup` and a second, and returns the share of a
+  // core that it used in that second.
+  double measure_cpu_share(const CpuBudget::Options& cpu_options, Clock::duration warmup = {}) {
     Clock::duration start_cpu_time{};
     loops_[0].run_and_wait([&] {
       options_.queue.cpu = cpu_options;
       workers_[0] = std::make_unique<ReadWorker>(loops_[0], options_);
-      start_cpu_time = read_thread_cpu_time();
     });
+    submit_read(kEndlessReadId, warmup).get();
+    loops_[0].run_and_wait([&] { start_cpu_time = read_thread_cpu_time(); });
     const Clock::time_point start_time = Clock::now();
     submit_read(kEndlessReadId, 1s).get();
     std::chrono::duration<double> cpu_time{};
@@ -135,7 +137,7 @@ TEST_F(ReadWorkerTest, YieldingThreadLeavesMostOfASharedCoreToAnother) {
     while (!stop_token.stop_requested()) {
     }
   });
-  EXPECT_LT(measure_cpu_share({.yields_cpu = true}), 0.35);  // Half without yielding.
+  EXPECT_LT(measure_cpu_share({.yields_cpu = true}, 800ms), 0.35);  // Half without yielding.
 }
 
 TEST(ThreadClockTest, ReportsTheCpuTimeSinceTheLastCall) {

@@ -1,6 +1,7 @@
 #include "roles/search_node/thread_clock.h"
 
 #include <sched.h>
+#include <sys/times.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,7 +36,7 @@ ThreadTimes ThreadClock::read_elapsed_times() {
   return {cpu_time - previous.cpu_time, delay - previous.run_queue_delay};
 }
 
-MachineLoad IdleMeter::read_load(double own_share) {
+MachineLoad IdleMeter::read_load() {
   const cpu_set_t cores = get_allowed_cores();
   std::int64_t idle_ticks = 0;
   std::int64_t nice_ticks = 0;
@@ -55,10 +56,14 @@ MachineLoad IdleMeter::read_load(double own_share) {
   }
   const double idle_time = idle_ticks - std::exchange(idle_ticks_, idle_ticks);
   const double nice_time = nice_ticks - std::exchange(nice_ticks_, nice_ticks);
+  tms process_times{};
+  ::times(&process_times);
+  const double own_time =
+      process_times.tms_utime - std::exchange(own_ticks_, process_times.tms_utime);
   const double total_time = total_ticks - std::exchange(total_ticks_, total_ticks);
   if (total_time <= 0) return {};
   return {.idle_share = idle_time / total_time,
-          .low_priority_share = nice_time / total_time - own_share};
+          .low_priority_share = (nice_time - own_time) / total_time};
 }
 
 CpuShareMeter::CpuShareMeter() : core_count_(count_cores(get_allowed_cores())) {}

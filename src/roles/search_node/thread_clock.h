@@ -31,12 +31,12 @@ class ThreadClock {
 class IdleMeter {
  public:
   // Returns their use since the last call, which is idle if the kernel has counted no time.
-  // `own_share` is that of the caller's process, whose priority is lowered too.
-  MachineLoad read_load(double own_share);
+  MachineLoad read_load();
 
  private:
   std::int64_t idle_ticks_ = 0;
   std::int64_t nice_ticks_ = 0;
+  std::int64_t own_ticks_ = 0;  // Of this process, whose priority is lowered too.
   std::int64_t total_ticks_ = 0;
 };
 
