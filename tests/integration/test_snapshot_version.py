@@ -82,9 +82,10 @@ def test_backup_and_export_hold_the_version(start_cluster, tmp_path):
         target.stop_cluster()
 
 
-def test_import_is_refused_while_an_older_write_would_override_it(cluster, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--as-uploads",)])
+def test_import_is_refused_while_an_older_write_would_override_it(cluster, tmp_path, options):
     gateway = cluster.gateway
-    arguments = prepare_import(cluster, tmp_path)
+    arguments = [*prepare_import(cluster, tmp_path), *options]
     assert put_images(gateway, 1, [2], version=99).status == 200
     with pytest.raises(RuntimeError, match="wrote product_id=1 with version=99"):
         cluster.run_cli(*arguments)

@@ -141,7 +141,7 @@ void add_import_command(CLI::App& app) {
                     "The files reflect the log through this position; needed once it has expired");
   add_uint64_option(*command, "--snapshot-version", arguments->options.snapshot_version,
                     "Make every versioned write at or below this version stale, for good")
-      ->excludes(source->get_option("--abort"), "--as-uploads", "--versions");
+      ->excludes(source->get_option("--abort"), "--versions");
   command
       ->add_flag("--allow-other-model", arguments->allows_other_model,
                  "Accept an export of a cluster with another embedding.model")
