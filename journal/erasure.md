@@ -50,6 +50,7 @@ Builders read 608 MB and wrote 458 MB. Search nodes keep a replaced segment for 
 
 `simulate erasure` gives every vector, value and buyer unique bytes, and searches all disks and the store whenever an erasure becomes done.
 Four of its first 1,000 seeds never finished: a tail object whose put had timed out arrived after the writer's only listing, and was never deleted. The writer now lists again at each scrub interval.
+A review found that a leader sent a new replica the original entries from its memory, after `done`. The simulation now searches messages too.
 No seed lost or kept data wrongly. Three tests of merchant scans failed because their uploads had vectors of zeros, which no gateway accepts.
 
 ## Not solved

@@ -1,5 +1,6 @@
 """A catalog whose erased parts a scan of the files can find, and the assertions about it."""
 
+import uuid
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
@@ -70,24 +71,31 @@ def store_catalog(gateway: Gateway) -> int:
         halves = [(items[: len(items) // 2], items[len(items) // 2 :])[index] for items in lists]
         return gateway.load_images(image for half in halves for image in half)
 
+    def change_item(target: str, item_id: int, endpoint: str, **change: object) -> None:
+        gateway.load_items(
+            f"/v1/{target}s/{endpoint}", "changes", [{f"{target}_id": item_id, **change}]
+        )
+
+    def is_upload_rejected() -> bool:
+        return gateway.send_request("POST", "/v1/images", {"images": REJECTED_UPLOAD}).status == 409
+
     gateway.declare_attribute("price", "integer")
     gateway.declare_attribute("rating", "integer", "merchant")
-    gateway.change_visibility([1], mode="public", block_buyers=[KEPT_BUYER_ID])
-    gateway.change_visibility(
-        [ERASED_MERCHANT_ID], mode="public", block_buyers=ERASED_BUYER_IDS[:2]
-    )
-    gateway.change_visibility([ERASED_MERCHANT_ID], unblock_buyers=ERASED_BUYER_IDS[1:2])
-    gateway.change_visibility([ERASED_MERCHANT_ID], approve_buyers=ERASED_BUYER_IDS[2:])
-    gateway.change_attributes("merchant", [1], set={"rating": KEPT_RATING})
-    gateway.change_attributes("merchant", [ERASED_MERCHANT_ID], set={"rating": ERASED_RATING})
+    change_item("merchant", 1, "visibility", mode="public", block_buyers=[KEPT_BUYER_ID])
+    for change in (
+        {"mode": "public", "block_buyers": ERASED_BUYER_IDS[:2]},
+        {"unblock_buyers": ERASED_BUYER_IDS[1:2]},
+        {"approve_buyers": ERASED_BUYER_IDS[2:]},
+    ):
+        change_item("merchant", ERASED_MERCHANT_ID, "visibility", **change)
+    change_item("merchant", 1, "attributes", set={"rating": KEPT_RATING})
+    change_item("merchant", ERASED_MERCHANT_ID, "attributes", set={"rating": ERASED_RATING})
     gateway.run_handoff(upload_half(0))
     upload_half(1)
-    assert gateway.send_request("POST", "/v1/images", {"images": REJECTED_UPLOAD}).status == 409
-    gateway.change_attributes(
-        "product", [ERASED_PRODUCT_ID], set={"price": CHANGED_PRICE}, version=9
-    )
+    wait_until(is_upload_rejected, "409 for a merchant without a mode")
+    change_item("product", ERASED_PRODUCT_ID, "attributes", set={"price": CHANGED_PRICE}, version=9)
     gateway.run_rebuild()
-    return gateway.delete_images([MERCHANT_IMAGES[0]["image_id"]])
+    return gateway.load_items("/v1/images/delete", "image_ids", [MERCHANT_IMAGES[0]["image_id"]])
 
 
 def get_erasure(gateway: Gateway, erasure_id: str) -> Json:
@@ -96,8 +104,17 @@ def get_erasure(gateway: Gateway, erasure_id: str) -> Json:
 
 
 def request_erasure(gateway: Gateway, body: Json = REQUEST) -> str:
-    reply = wait_until(lambda: gateway.call_endpoint("POST", "/v1/admin/erasures", body), "202")
-    return str(reply["id"])
+    headers = {"Idempotency-Key": uuid.uuid4().hex}
+
+    def send_request() -> str | None:
+        response = gateway.send_request("POST", "/v1/admin/erasures", body, headers)
+        if response.status in (429, 503):
+            return None
+        assert response.status == 202, response.text
+        assert response.body["log_position"] == response.body["id"]
+        return str(response.body["id"])
+
+    return wait_until(send_request, "acceptance of the erasure")
 
 
 def wait_until_done(gateway: Gateway, erasure_id: str, timeout_s: float = 180) -> None:

@@ -13,6 +13,7 @@ from tests.integration import erased_catalog as catalog
 from tests.integration.scenarios import assert_found
 from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
 from tests.integration.test_incremental_backup import add_backup
+from tests.integration.test_log_expiry import start_expiring_cluster, wait_for_expiry
 from tests.integration.test_s3_policies import create_credentials, read_statements
 from tests.integration.test_site_loss import lose_site, wait_for_metric
 
@@ -31,14 +32,12 @@ def test_erasure_under_default_settings(start_cluster, tmp_path):
     catalog.assert_stored(cluster.directory)
     old_files = catalog.list_index_files(cluster.directory)
 
-    response = gateway.send_request("POST", "/v1/admin/erasures", catalog.REQUEST)
-    assert response.status == 202
-    erasure_id = response.body["id"]
-    assert int(response.body["log_position"]) > position
+    erasure_id = catalog.request_erasure(gateway)
+    assert int(erasure_id) > position
     catalog.assert_rest_is_served(cluster)
     # The same IDs, uploaded later, remain.
     later_image = make_image(catalog.ERASED_IMAGE_ID, product_id=catalog.ERASED_PRODUCT_ID)
-    gateway.upload_images([later_image])
+    gateway.load_images([later_image])
     catalog.wait_until_done(gateway, erasure_id)
 
     catalog.assert_erased(cluster.directory)
@@ -101,9 +100,7 @@ def test_nodes_are_killed_at_each_step(start_cluster, request, store_type):
 
     catalog.wait_for_remaining(gateway, erasure_id, "object store")
     cluster.restart_nodes("controller-0", "builder-0", "hot-0", "cold-0")
-    assert f"node {dead_name}: it does not answer; start or remove it" in (
-        catalog.wait_for_remaining(gateway, erasure_id, dead_name)
-    )
+    catalog.wait_for_remaining(gateway, erasure_id, f"node {dead_name}: it does not answer")
     assert scan_files([cluster.nodes[dead_name].data_directory], catalog.ERASED_PATTERNS)
     cluster.start_nodes(dead_name)
     cluster.restart_nodes(*cluster.get_node_names("log"))
@@ -129,9 +126,10 @@ def test_dead_node_is_listed_until_it_is_removed(start_cluster):
         )
 
     wait_until(is_rest_erased, "erasure of the other files", 180, 1)
-    assert any("cold-2" in part for part in catalog.get_erasure(gateway, erasure_id)["remaining"])
+    catalog.wait_for_remaining(gateway, erasure_id, "node cold-2: it does not answer")
     progress = gateway.get_status()["erasures"]
     assert (progress["running"], progress["oldest"]["id"]) == (1, erasure_id)
+    assert "node cold-2: " in cluster.run_cli("status")
     cluster.run_cli("node", "remove", "cold-2")
     catalog.wait_until_done(gateway, erasure_id)
     catalog.assert_rest_is_served(cluster)
@@ -253,3 +251,14 @@ def test_import_of_older_files_brings_nothing_back(start_cluster, tmp_path, opti
     wait_until(
         lambda: not scan_files([cluster.directory], catalog.ERASED_PATTERNS), "no copy", 90, 1
     )
+
+
+def test_erasure_while_records_expire(start_cluster):
+    cluster = start_expiring_cluster(start_cluster)
+    position = catalog.store_catalog(cluster.gateway)
+    catalog.wait_until_done(cluster.gateway, catalog.request_erasure(cluster.gateway))
+    assert scan_files([cluster.directory], catalog.ERASED_PATTERNS) == {}
+    wait_for_expiry(cluster, position)
+    cluster.restart_nodes("log-0", "hot-0", "cold-0", erase_disk=True)
+    cluster.wait_until_ready()
+    catalog.assert_rest_is_served(cluster)

@@ -14,8 +14,9 @@ def test_erased_merchant_leaves_no_changed_value(cluster):
     gateway.declare_attribute("price", "integer")
     gateway.change_visibility([1], mode="public")
     for product_id, price in PRICES.items():
-        gateway.upload_images([make_image(product_id)])
-        gateway.change_attributes("product", [product_id], set={"price": price})
+        gateway.load_images([make_image(product_id)])
+        change = {"product_id": product_id, "set": {"price": price}}
+        gateway.load_items("/v1/products/attributes", "changes", [change])
     wait_until_done(gateway, request_erasure(gateway, {"merchant_ids": [1], "product_ids": [1]}))
     patterns = {str(key): encode_integer_value(price) for key, price in PRICES.items()}
     found = scan_files([cluster.directory], patterns)

@@ -59,6 +59,10 @@ class ReplicaProcess::Environment final : public replica::Environment {
   // Scheduled tasks check that their process still exists.
   void stop_tasks() override {}
   void send_request(const std::string& address, replica::wire::DeliverRequest request) override {
+    if (const auto& checker = process_.log_.get_checker().erasure_checker) {
+      checker->check_absence("a message", request.message().SerializeAsString(),
+                             process_.get_status().redaction.id);
+    }
     process_.log_.send_request(process_.index_, SimulatedLog::get_index(address),
                                std::move(request));
   }

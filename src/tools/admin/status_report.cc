@@ -8,6 +8,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
+#include "cluster/summary/erasure_summary.h"
 #include "cluster/summary/health.h"
 #include "cluster/summary/zone_balance.h"
 #include "tools/admin/text_format.h"
@@ -92,6 +93,14 @@ std::string format_jobs(const pb::ClusterStatus& cluster, const pb::Manifest& ma
   return format_table(table);
 }
 
+std::string format_erasure(const summary::ErasureView& view) {
+  const LogPosition position = view.manifest.erasure().batch_position();
+  Table table = {{"ERASURE", "REMAINING"}};
+  for (const std::string& part : summary::list_remaining_copies(view, position))
+    table.push_back({to_string(position), part});
+  return format_table(table);
+}
+
 std::string format_problems(const summary::ClusterHealth& health) {
   Table table = {{"PROBLEM", "DETAILS"}};
   for (const summary::Problem& problem : health.problems) {
@@ -141,6 +150,8 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
                   format_tiers(cluster, manifest, config.settings.partition_replicas),
                   format_nodes(health, cluster, manifest));
   if (!manifest.jobs().empty()) text += '\n' + format_jobs(cluster, manifest);
+  if (manifest.erasure().batch_position() > manifest.erasure().done_position())
+    text += '\n' + format_erasure({manifest, cluster, health.nodes});
   if (!health.problems.empty()) text += '\n' + format_problems(health);
   return text;
 }

@@ -33,6 +33,8 @@ void Redactor::run_jobs() {
 void Redactor::advance_pass(Pass& pass) {
   // The snapshot also shows that the erasure and the entries before it are on this disk.
   if (!snapshotter_.has_taken_snapshot(pass.snapshot_request)) return;
+  // A new replica would otherwise get the original entries from memory.
+  consensus_.evict_entries(pass.last_index, /*retained_bytes=*/0);
   const SegmentStore& segments = context_.storage.get_segments();
   pass.next_index = std::max(pass.next_index, segments.get_first_index());
   if (pass.next_index > pass.last_index) return finish_pass();

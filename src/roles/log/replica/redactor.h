@@ -12,9 +12,10 @@ namespace kestrel::replica {
 class Redactor {
  public:
   // The references must outlive the redactor.
-  Redactor(Context& context, const StateMachine& state_machine, const Applier& applier,
-           Snapshotter& snapshotter)
+  Redactor(Context& context, raft::Consensus& consensus, const StateMachine& state_machine,
+           const Applier& applier, Snapshotter& snapshotter)
       : context_(context),
+        consensus_(consensus),
         state_machine_(state_machine),
         applier_(applier),
         snapshotter_(snapshotter) {}
@@ -44,6 +45,7 @@ class Redactor {
   void finish_pass();
 
   Context& context_;
+  raft::Consensus& consensus_;
   const StateMachine& state_machine_;
   const Applier& applier_;
   Snapshotter& snapshotter_;
