@@ -37,6 +37,19 @@ Simulated with the planner and 3B images on machines of 31 GiB. One machine got 
 Without the wait, replicas go to nodes that join their zone a minute later. The moves above the minimum restore the balance or make room.
 Two further rules were built and removed: no moves for balance until the zones are spanned gained nothing, and waiting for the least loaded target saved one move of 66.
 
+The further moves came from the order: the most loaded node gave away first, so a large partition could be the last to move, and unbalance two nodes.
+Simulated with zones declared at once, and 1B, 2B and 3B images on each cluster:
+
+| Replicas moved, in sum | 15, 18, 21 and 24 machines | 16 and 17, so unequal zones |
+|---|---|---|
+| The minimum | 152 | 79 |
+| The most loaded node first | 168 | 101 |
+| The move that improves the balance most first | 170 | 100 |
+| The largest partition first | 162 | 96 |
+| **The same, to the least loaded node, whatever the arrangement** | 156 | 96 |
+
+Lifting the limit of two loads per node gained nothing more. The worst case of equal zones fell from 31 moves to 28, of 25. Unequal zones still need up to 43% more, all for the balance.
+
 ## What failed
 
 The first version of the immediate repair copied most of the tier to the first node that came back from a pause of all. A target must now have sent

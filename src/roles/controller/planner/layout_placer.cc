@@ -69,10 +69,15 @@ struct Move {
   int source = 0;
   bool is_forced = false;
   int zone_gain = 0;  // With each of the targets.
+  double byte_count = 0;
   double saving = 0;  // Of the source.
   std::vector<int> targets;
 
-  std::pair<bool, int> get_priority() const { return {is_forced, zone_gain}; }
+  // Every move that gains a zone must happen. The largest go first, so that the small ones can even
+  // out the hosts, and few further moves are needed.
+  std::tuple<bool, int, double> get_priority() const {
+    return {is_forced, zone_gain, zone_gain > 0 && !is_forced ? byte_count : 0};
+  }
 };
 
 // Partitions and hosts are indexes into partitions_ and hosts_. graph_ and balance_ have the
@@ -422,6 +427,7 @@ class LayoutPlacer {
         Move move{.partition = index,
                   .source = source,
                   .is_forced = is_move_forced(index, source),
+                  .byte_count = loads_[index].byte_count,
                   .saving = balance_.compute_saving(source, loads_[index])};
         find_targets(move, is_below_move_limit && balance_.is_overloaded(source));
         std::erase_if(move.targets, [&](int host) {
@@ -447,7 +453,12 @@ class LayoutPlacer {
         continue;
       }
       graph_.remove_replica(move.partition, move.source);
-      const int target = select_host(move.partition, move.targets);
+      const auto get_cost = [&](int host) {
+        return balance_.compute_cost(host, loads_[move.partition]);
+      };
+      // The margin that select_host allows for the arrangement would add up to further moves.
+      const int target = move.zone_gain > 0 ? std::ranges::min(move.targets, {}, get_cost)
+                                            : select_host(move.partition, move.targets);
       const double gain = graph_.score_replica(move.partition, target) -
                           graph_.score_replica(move.partition, move.source);
       graph_.add_replica(move.partition, move.source);

@@ -143,6 +143,21 @@ TEST_F(ZoneTest, RollingDeclarationMovesOnlyTheReplicasThatMustMove) {
   EXPECT_LE(replicas.size() - before.size(), required_count + 1);
 }
 
+TEST_F(ZoneTest, LargePartitionsOfUnequalSizesNeedNoFurtherMoves) {
+  add_machines(21, {.core_count = 8, .memory_gib = 31, .disk_gb = 1000});
+  import_rows(1'000'000'000, 250'000'000, 150);
+  ASSERT_TRUE(run_until([&] { return is_settled(); }, 600));
+  run_for_seconds(100);
+  const ReplicaSet before = list_replicas();
+  ReplicaSet replicas = before;
+  declare_zones(3);
+  const int required_count = count_partitions_in_one_zone();
+  ASSERT_GT(required_count, 3);
+  record_replicas(100, replicas);
+  EXPECT_EQ(count_partitions_in_one_zone(), 0);
+  EXPECT_EQ(replicas.size() - before.size(), required_count);
+}
+
 TEST_F(ZoneTest, RestartedControllerWaitsForTheRemainingZoneDeclarations) {
   add_machines(6, kZoneMachine);
   import_corpus(16'000'000);
