@@ -41,6 +41,15 @@ def test_cut_off_gateway_is_unready_unless_it_is_the_last(start_cluster):
     wait_until(gateway.is_ready, "readiness")
     gateway.count_images()
 
+    cluster.network.drop_packets("fault", cluster.get_node_names("log"), ["gateway-1"])
+    log_path = cluster.get_log_path("gateway-1")
+    offset = len(log_path.read_text())
+    wait_until(
+        lambda: "warning isolated" in log_path.read_text()[offset:], "isolation from the log"
+    )
+    cluster.network.accept_packets("fault", ["gateway-1"])
+    wait_until(gateway.is_ready, "readiness")
+
 
 def test_stalling_gateway_is_unready_and_stalling_leader_resigns(start_cluster):
     cluster = start_cluster(cluster_type=ServedCluster)

@@ -107,7 +107,7 @@ std::string describe_unready_node(const pb::NodeStatus& node) {
                        node.address());
   }
   if (node.is_isolated())
-    return "isolated: another gateway reaches more partitions in time; check its network and CPU";
+    return "isolated: another gateway reaches more nodes in time; check its network and CPU";
   if (!node.is_refused()) return "not ready";
   return fmt::format("refused, because release {} is too old for this cluster", node.version());
 }

@@ -44,6 +44,7 @@ void ClusterState::add_log_state(const log_client::LogState& state,
 }
 
 void ClusterState::add_confirmation(const query::Confirmation& confirmation) {
+  confirmation_time_ = Clock::now();
   const std::lock_guard lock(mutex_);
   freshness_.add_confirmation(confirmation);
   freshness_version_ = ++version_;

@@ -44,6 +44,8 @@ class ClusterState {
   // Updates `coordinator` and `version` unless `version` is current.
   void synchronize_coordinator(query::ReadCoordinator& coordinator, std::uint64_t& version) const;
   bool is_ready() const;
+  // When the last confirmation arrived.
+  Clock::time_point get_confirmation_time() const { return confirmation_time_; }
   // Has the contract of log_client::AppendOptions::authorize: the log accepts the write only within
   // the freshness bound of a state that holds the key, however long this process pauses.
   Result<log_client::Authorization> authorize_write(ClientId client_id) const;
@@ -81,6 +83,7 @@ class ClusterState {
 
   visibility::RuleHistory rules_;
   std::atomic<std::uint64_t> uploaded_image_count_ = 0;
+  std::atomic<Clock::time_point> confirmation_time_ = Clock::now();
   alignas(64) std::atomic<const attributes::Schema*> schema_address_ = nullptr;  // Of schema_.
 
   alignas(64) std::atomic<std::uint64_t> version_ = 0;  // Changes under mutex_.

@@ -15,12 +15,31 @@ constexpr milliseconds kUnsteadyDuration{3000};
 // To become isolated, and to remain so.
 constexpr milliseconds kMaxPeerHeartbeatAge{800};
 constexpr milliseconds kMaxPeerHeartbeatAgeWhileIsolated{2000};
+// This gateway reports itself steady only within the first time of a confirmation, so none of the
+// reports that search nodes relay after the second time is its own.
+constexpr milliseconds kMaxSteadyConfirmationAge{400};
+constexpr milliseconds kOwnReportLifetime{1100};
+// After an election, the gateways find the new leader within this time of each other.
+constexpr milliseconds kMinPeerAdvantage{500};
+constexpr milliseconds kPeerReportLifetime{1000};
 
 }  // namespace
 
+void IsolationDetector::Contact::record_response(Clock::time_point time) {
+  if (time - silent_since > kMaxSteadySilence) last_gap_end = time;
+  silent_since = time;
+  has_responded = true;
+}
+
+bool IsolationDetector::Contact::is_steady(Clock::time_point now) const {
+  return has_responded && now - silent_since <= kMaxSteadySilence &&
+         last_gap_end <= now - kUnsteadyDuration;
+}
+
 void IsolationDetector::record_tick(std::shared_ptr<const query::Topology> topology,
-                                    Clock::time_point now) {
+                                    Clock::time_point confirmed_at, Clock::time_point now) {
   stalls_.record_tick(now);
+  update_log_contact(confirmed_at, now);
   if (topology == topology_) return;
   topology_ = std::move(topology);
   auto previous_contacts = std::exchange(contacts_, {});
@@ -28,12 +47,28 @@ void IsolationDetector::record_tick(std::shared_ptr<const query::Topology> topol
     contacts_[node.name] = previous_contacts.try_emplace(node.name, Contact{now}).first->second;
 }
 
-void IsolationDetector::record_response(const std::string& node_name, Clock::time_point now) {
-  const auto entry = contacts_.find(node_name);
-  if (entry == contacts_.end()) return;
-  Contact& contact = entry->second;
-  if (now - contact.silent_since > kMaxSteadySilence) contact.last_gap_end = now;
-  contact.silent_since = now;
+void IsolationDetector::update_log_contact(Clock::time_point confirmed_at, Clock::time_point now) {
+  const bool is_confirmed = confirmed_at != log_contact_.silent_since;
+  if (is_confirmed) log_contact_.record_response(confirmed_at);
+  if (!steady_peer_times_) return;
+  const auto [first_time, last_time] = *steady_peer_times_;
+  const bool has_log_returned = is_cut_off_from_log_ ? log_contact_.is_steady(now) : is_confirmed;
+  if (has_log_returned || now - last_time > kPeerReportLifetime) steady_peer_times_.reset();
+  is_cut_off_from_log_ = steady_peer_times_ && last_time - first_time >= kMinPeerAdvantage;
+}
+
+void IsolationDetector::record_response(const std::string& node_name, bool has_steady_gateway,
+                                        Clock::time_point now) {
+  if (const auto contact = contacts_.find(node_name); contact != contacts_.end())
+    contact->second.record_response(now);
+  if (has_steady_gateway &&
+      (is_cut_off_from_log_ || now - log_contact_.silent_since >= kOwnReportLifetime))
+    steady_peer_times_ = {steady_peer_times_ ? steady_peer_times_->first : now, now};
+}
+
+bool IsolationDetector::is_steady(Clock::time_point now) const {
+  return !is_isolated() && now - log_contact_.silent_since <= kMaxSteadyConfirmationAge &&
+         measure_reach(now).unsteady_partition_count() == 0;
 }
 
 template <typename Predicate>
@@ -58,10 +93,8 @@ pb::GatewayReach IsolationDetector::measure_reach(Clock::time_point now) const {
   const bool is_running_steadily = stalls_.is_running_steadily(now);
   pb::GatewayReach reach;
   reach.set_manifest_version(topology_->manifest.version());
-  reach.set_unsteady_partition_count(count_unreached_partitions([&](const Contact& contact) {
-    return is_running_steadily && now - contact.silent_since <= kMaxSteadySilence &&
-           contact.last_gap_end <= now - kUnsteadyDuration;
-  }));
+  reach.set_unsteady_partition_count(count_unreached_partitions(
+      [&](const Contact& contact) { return is_running_steadily && contact.is_steady(now); }));
   return reach;
 }
 

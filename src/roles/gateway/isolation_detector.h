@@ -1,5 +1,5 @@
-// Decides, without I/O, whether this gateway is isolated: another one reaches partitions that it
-// does not, so a load balancer should prefer that one.
+// Decides, without I/O, whether this gateway is isolated: another one reaches partitions or the log
+// and it does not, so a load balancer should prefer that one.
 //
 // A gateway is lenient with itself and strict in what it reports. It misses a partition only after
 // a long silence of all replicas, but reports it as unsteady after any recent short one. So a dead
@@ -24,8 +24,14 @@ class IsolationDetector {
   explicit IsolationDetector(std::string gateway_name) : gateway_name_(std::move(gateway_name)) {}
 
   // Call it every StallHistory::kTickInterval.
-  void record_tick(std::shared_ptr<const query::Topology> topology, Clock::time_point now);
-  void record_response(const std::string& node_name, Clock::time_point now);
+  // `confirmed_at` is when the log last confirmed the gateway's state.
+  void record_tick(std::shared_ptr<const query::Topology> topology, Clock::time_point confirmed_at,
+                   Clock::time_point now);
+  void record_response(const std::string& node_name, bool has_steady_gateway,
+                       Clock::time_point now);
+  // Whether this gateway reaches the log and every partition. Search nodes relay that to the
+  // gateways that get no heartbeats from the log. Requires a tick.
+  bool is_steady(Clock::time_point now) const;
   // For this gateway's heartbeat. Requires a tick.
   pb::GatewayReach measure_reach(Clock::time_point now) const;
 
@@ -34,14 +40,19 @@ class IsolationDetector {
   // `status` was requested at `requested_at`. An error ends the isolation.
   void compare_with_peers(const Result<pb::ClusterStatus>& status, Clock::time_point requested_at,
                           Clock::time_point now);
-  bool is_isolated() const { return is_isolated_; }
+  bool is_isolated() const { return is_isolated_ || is_cut_off_from_log_; }
 
  private:
   struct Contact {
     Clock::time_point silent_since;
     Clock::time_point last_gap_end = Clock::time_point::min();
+    bool has_responded = false;
+
+    void record_response(Clock::time_point time);
+    bool is_steady(Clock::time_point now) const;
   };
 
+  void update_log_contact(Clock::time_point confirmed_at, Clock::time_point now);
   // The partitions that this gateway had not reached for a while at `time`, nor has since.
   std::uint32_t count_missed_partitions(Clock::time_point time, Clock::time_point now) const;
   // The partitions that have replicas, but none that satisfies `is_reached`.
@@ -52,7 +63,11 @@ class IsolationDetector {
   std::shared_ptr<const query::Topology> topology_;
   absl::flat_hash_map<std::string, Contact> contacts_;  // Of the nodes of topology_.
   StallHistory stalls_;
-  bool is_isolated_ = false;
+  bool is_isolated_ = false;  // By the partitions that it reaches.
+  Contact log_contact_;
+  // The first and the last of the current reports of a steady gateway that cannot be this one.
+  std::optional<std::pair<Clock::time_point, Clock::time_point>> steady_peer_times_;
+  bool is_cut_off_from_log_ = false;
 };
 
 }  // namespace kestrel::gateway

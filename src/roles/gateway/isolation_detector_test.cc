@@ -25,6 +25,8 @@ class IsolationDetectorTest : public testing::Test {
     int probe_time_ms = 0;
     int heartbeat_time_ms = -1000;
     pb::NodeStatus heartbeat;
+    bool reaches_log = true;
+    Clock::time_point confirmed_at;
     bool was_isolated = false;
   };
 
@@ -43,26 +45,29 @@ class IsolationDetectorTest : public testing::Test {
   // The tick comes first, as if the responses were still unread after a stall.
   void run_step(SimulatedGateway& gateway, const SimulatedGateway& peer) {
     const Clock::time_point now{std::chrono::milliseconds(time_ms)};
+    if (gateway.reaches_log) gateway.confirmed_at = now;
     if (time_ms >= gateway.tick_time_ms) {
       gateway.tick_time_ms = time_ms + StallHistory::kTickInterval.count();
-      gateway.detector.record_tick(topology, now);
+      gateway.detector.record_tick(topology, gateway.confirmed_at, now);
     }
     if (time_ms >= gateway.probe_time_ms) {
       gateway.probe_time_ms = time_ms + IsolationDetector::kProbeInterval.count();
       for (const auto& node : topology->nodes)
         gateway.probes.try_emplace(node.name, time_ms,
                                    gateway.get_response_time_ms(node.name, time_ms));
+      if (gateway.detector.is_steady(now)) steady_probe_time_ms = time_ms;
       pb::ClusterStatus status;
       status.set_leader_age_ms(time_ms);
       *status.add_nodes() = peer.heartbeat;
       status.mutable_nodes(0)->set_age_ms(time_ms - peer.heartbeat_time_ms);
-      if (gateway.detector.needs_peer_statuses(now))
+      if (gateway.reaches_log && gateway.detector.needs_peer_statuses(now))
         gateway.detector.compare_with_peers(status, now, now);
       gateway.was_isolated |= gateway.detector.is_isolated();
     }
     std::erase_if(gateway.probes, [&](const auto& probe) {
       const auto [sent_ms, response_ms] = probe.second;
-      if (response_ms <= time_ms) gateway.detector.record_response(probe.first, now);
+      if (response_ms <= time_ms)
+        gateway.detector.record_response(probe.first, time_ms - steady_probe_time_ms < 500, now);
       return response_ms <= time_ms || time_ms - sent_ms > 5000;
     });
     if (time_ms - gateway.heartbeat_time_ms >= 500) {
@@ -80,6 +85,7 @@ class IsolationDetectorTest : public testing::Test {
       query::Topology::create(std::make_shared<pb::Manifest>(query::make_fake_manifest(4))).value();
   SimulatedGateway gateways[2] = {SimulatedGateway("a"), SimulatedGateway("b")};
   int time_ms = 0;
+  int steady_probe_time_ms = -1000;
 };
 
 TEST_F(IsolationDetectorTest, CutOffGatewayIsIsolatedWithin2SecondsUntilItIsSteadyAgain) {
@@ -97,6 +103,43 @@ TEST_F(IsolationDetectorTest, CutOffGatewayIsIsolatedWithin2SecondsUntilItIsStea
     ASSERT_FALSE(is_isolated(0));
   }
   EXPECT_FALSE(gateways[1].was_isolated);
+}
+
+TEST_F(IsolationDetectorTest, GatewayWithoutTheLogIsIsolatedWhileAnotherReachesIt) {
+  gateways[0].reaches_log = false;
+  for (const int duration_ms : {2000, 10'000}) {
+    run_for_ms(duration_ms);
+    ASSERT_TRUE(is_isolated(0));
+  }
+  gateways[1].reaches_log = false;
+  run_for_ms(2200);
+  ASSERT_FALSE(is_isolated(0));
+  gateways[1].reaches_log = true;
+  run_for_ms(2000);
+  gateways[0].reaches_log = true;
+  run_for_ms(2500);
+  ASSERT_TRUE(is_isolated(0));
+  run_for_ms(1000);
+  EXPECT_FALSE(is_isolated(0) || gateways[1].was_isolated);
+}
+
+TEST_F(IsolationDetectorTest, ElectionIsolatesNoGateway) {
+  for (int election_ms = 300; election_ms < 5000; election_ms += 230) {
+    gateways[0].reaches_log = gateways[1].reaches_log = false;
+    run_for_ms(election_ms);
+    for (SimulatedGateway& gateway : gateways) {
+      gateway.reaches_log = true;
+      run_for_ms(400);
+    }
+  }
+  EXPECT_FALSE(was_any_isolated());
+}
+
+TEST_F(IsolationDetectorTest, NewGatewayIsNotSteadyBeforeAnyResponse) {
+  IsolationDetector detector("new");
+  const Clock::time_point now{std::chrono::milliseconds(time_ms)};
+  detector.record_tick(topology, now, now);
+  EXPECT_EQ(detector.measure_reach(now).unsteady_partition_count(), 2 * query::kFakePartitionCount);
 }
 
 TEST_F(IsolationDetectorTest, OneReachableReplicaSuffices) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/proto/search_methods.h"
+#include "roles/gateway/drain.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -39,18 +40,32 @@ void ReachMonitor::run_tick() {
   if (!topology) return;
   const Clock::time_point now = Clock::now();
   const bool is_probe_due = now >= next_probe_at_;
-  if (is_probe_due) {
-    next_probe_at_ = now + IsolationDetector::kProbeInterval;
-    update_targets(topology->manifest);
-    for (auto& [name, target] : targets_) {
-      if (!target.is_probing) send_probe(name, target);
+  pb::ProbeRequest request;
+  {
+    const MutexLock lock(mutex_);
+    if (!detector_) detector_.emplace(context_.node.name);
+    detector_->record_tick(topology, cluster_.get_confirmation_time(), now);
+    if (is_probe_due) {
+      request.set_is_gateway_steady(detector_->is_steady(now) && cluster_.is_ready() &&
+                                    !is_draining(topology.get(), context_.node.name));
+      if (!is_requesting_statuses_ && detector_->needs_peer_statuses(now)) request_peer_statuses();
     }
   }
-  const MutexLock lock(mutex_);
-  if (!detector_) detector_.emplace(context_.node.name);
-  detector_->record_tick(topology, now);
-  if (is_probe_due && !is_requesting_statuses_ && detector_->needs_peer_statuses(now))
-    request_peer_statuses();
+  report_change();
+  if (!is_probe_due) return;
+  next_probe_at_ = now + IsolationDetector::kProbeInterval;
+  update_targets(topology->manifest);
+  for (auto& [name, target] : targets_) {
+    if (!target.is_probing) send_probe(name, target, request);
+  }
+}
+
+// Logging can block, so it holds no lock that /readyz needs.
+void ReachMonitor::report_change() {
+  if (is_isolated() == was_isolated_) return;
+  was_isolated_ = !was_isolated_;
+  if (!was_isolated_) return spdlog::info("no longer isolated");
+  spdlog::warn("isolated: another gateway reaches more nodes in time, so /readyz fails");
 }
 
 // An unreachable node that has lost its replicas is still a target, or it would get them back.
@@ -73,17 +88,20 @@ void ReachMonitor::update_targets(const pb::Manifest& manifest) {
   }
 }
 
-void ReachMonitor::send_probe(const std::string& name, Target& target) {
+void ReachMonitor::send_probe(const std::string& name, Target& target,
+                              const pb::ProbeRequest& request) {
   const Deadline deadline = make_deadline(kReachProbeTimeout);
   cluster_.reachability->start_probe(name, Clock::now(), deadline);
   target.is_probing = true;
-  target.channel->call_unparsed(
-      kProbeMethod, {}, deadline, [this, &name, &target](const Result<std::string_view>& response) {
-        target.is_probing = false;
-        cluster_.reachability->finish_probe(name, response.ok(), Clock::now());
-        const MutexLock lock(mutex_);
-        if (response.ok() && detector_) detector_->record_response(name, Clock::now());
-      });
+  target.channel->call(kProbeMethod, request, deadline,
+                       [this, &name, &target](const Result<pb::ProbeResponse>& response) {
+                         target.is_probing = false;
+                         cluster_.reachability->finish_probe(name, response.ok(), Clock::now());
+                         const MutexLock lock(mutex_);
+                         if (response.ok() && detector_)
+                           detector_->record_response(name, response->has_steady_gateway(),
+                                                      Clock::now());
+                       });
 }
 
 void ReachMonitor::request_peer_statuses() {
@@ -99,15 +117,8 @@ void ReachMonitor::request_peer_statuses() {
 void ReachMonitor::handle_peer_statuses(const Result<pb::ClusterStatus>& status,
                                         Clock::time_point requested_at) {
   is_requesting_statuses_ = false;
-  const bool was_isolated = is_isolated();
-  {
-    const MutexLock lock(mutex_);
-    if (detector_) detector_->compare_with_peers(status, requested_at, Clock::now());
-  }
-  // Logging can block, so it holds no lock that /readyz needs.
-  if (is_isolated() == was_isolated) return;
-  if (was_isolated) return spdlog::info("no longer isolated");
-  spdlog::warn("isolated: another gateway reaches more partitions in time, so /readyz fails");
+  const MutexLock lock(mutex_);
+  if (detector_) detector_->compare_with_peers(status, requested_at, Clock::now());
 }
 
 }  // namespace kestrel::gateway

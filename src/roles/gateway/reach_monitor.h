@@ -29,8 +29,9 @@ class ReachMonitor {
   };
 
   void run_tick();
+  void report_change();
   void update_targets(const pb::Manifest& manifest);
-  void send_probe(const std::string& name, Target& target);
+  void send_probe(const std::string& name, Target& target, const pb::ProbeRequest& request);
   void request_peer_statuses();
   void handle_peer_statuses(const Result<pb::ClusterStatus>& status,
                             Clock::time_point requested_at);
@@ -46,6 +47,7 @@ class ReachMonitor {
   std::uint64_t manifest_version_ = 0;
   Clock::time_point next_probe_at_;
   bool is_requesting_statuses_ = false;
+  bool was_isolated_ = false;
 
   mutable Mutex mutex_;
   std::optional<IsolationDetector> detector_ ABSL_GUARDED_BY(mutex_);  // From the first manifest.

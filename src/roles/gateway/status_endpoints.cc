@@ -160,9 +160,9 @@ void handle_get_readiness(const Call& call) {
   const Services& services = call.worker->services;
   if (is_draining(coordinator.get_topology(), services.context.node.name))
     return call.send_error(503, "draining", "the gateway is draining");
-  if (services.reach_monitor.is_isolated())
+  if (services.reach_monitor.is_isolated() && coordinator.is_ready(read_clocks()))
     return call.send_error(503, "incomplete_coverage",
-                           "another gateway reaches more partitions in time");
+                           "another gateway reaches more nodes in time");
   if (coordinator.is_connecting(Clock::now())) {
     return call.send_error(503, "incomplete_coverage", "the gateway is connecting to search nodes");
   }

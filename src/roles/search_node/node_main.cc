@@ -21,6 +21,8 @@
 namespace kestrel::search_node {
 namespace {
 
+constexpr auto kSteadyGatewayLifetime = std::chrono::milliseconds(500);
+
 NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
                               log_client::LogClient& client) {
   const config::Settings& settings = context.node.settings;
@@ -58,14 +60,19 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   PeerFileServer peer_file_server(options.cache_directory);
   SearchNode node(std::move(options));
 
+  std::atomic<Deadline> steady_gateway_deadline = Deadline::min();
   rpc::Server server(node.list_loops(), context.credentials);
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
   server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
     node.cancel_reads(request.read_id());
     respond(pb::CancelReadResponse());
   });
-  server.add_handler(kProbeMethod, [&](const pb::ProbeRequest&, const auto& respond) {
-    respond(node.answer_probe());
+  server.add_handler(kProbeMethod, [&](const pb::ProbeRequest& request, const auto& respond) {
+    if (request.is_gateway_steady())
+      steady_gateway_deadline = make_deadline(kSteadyGatewayLifetime);
+    pb::ProbeResponse response = node.answer_probe();
+    response.set_has_steady_gateway(Clock::now() < steady_gateway_deadline.load());
+    respond(std::move(response));
   });
   peer_file_server.add_handler(server);
   RETURN_IF_ERROR(server.listen(context.node.get_listen_address()).status());
