@@ -55,6 +55,9 @@ are single runs on a loaded machine, and show only large effects.
 - [tail-latency](tail-latency.md): Hedging and the read position
 - [overload](overload.md): Goodput beyond capacity
 - [overload-of-both-tiers](overload-of-both-tiers.md): Admitting searches on machines that hold both tiers
+- [viral-product](viral-product.md): Spreading the searches of one product
+- [backfills](backfills.md): Reserving capacity for other keys' uploads
+- [large-clusters](large-clusters.md): A cold start and the idle cost with 154 nodes
 - [work-budget](work-budget.md): Bounding expensive searches
 - [local-replica](local-replica.md): Preferring the replica on the gateway's machine, and the gateway's wakeups
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries
