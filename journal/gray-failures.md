@@ -13,7 +13,7 @@ that polls `/readyz` each second. Release 0.4.0 reported `healthy` through most 
 | The leader runs 20 ms of each 500 | Median write 248 ms; it stayed leader | It resigns; median write 12 to 14 ms |
 | The leader's link sends 2 Mbit/s | 3% to 16% of searches refused or partial | It resigns; none refused, and at most 1 of 4,100 partial |
 | No gateway reaches a search machine, with a node timeout of 10 s | Not repaired | Repaired after 13.8 s; a dead one after 10.2 s |
-| Ten restarts of gateways, at 600 searches/s | About 60 requests reset | None of 60,600 |
+| Ten restarts of gateways, at 600 searches/s | About 60 requests reset | None of 60,600 and 61,300 in two runs. In the second, on a saturated machine, 74 answers lacked the cold tier |
 
 The figures are measured with 400,000 images, five log replicas and two gateways, on 6 cores of a busy shared machine.
 
