@@ -323,6 +323,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [site-loss](site-loss.md): Restoring a lost site from its object store
 - [erasure](erasure.md): Erasure
 - [product-attributes](product-attributes.md): Product attributes: columns, changes and the cost of filters
+- [filter-speed](filter-speed.md): A summary of attributes by node, and the roofline of filters
 - [attribute-writes](attribute-writes.md): Attributes: the schema, merchants' values and versions
 - [keep-unchanged](keep-unchanged.md): Replacements that keep unchanged images
 - [parquet](parquet.md): Converting Parquet data sets
