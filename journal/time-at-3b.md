@@ -131,3 +131,52 @@ The import took 28 minutes, with 48 shards on 24 builders of 4 cores. Builds beg
 | Three merchants with 127M images deleted | Absent from a count 2 s later. Searches stayed complete |
 
 Only `kestrel bench` checked the answers. The [history checker](../docs/testing.md#history-checker) did not run.
+
+## Smaller clusters, before release 0.4.0
+
+These were **measured** before searches looked for the best match, and stood in the manual until the indexes changed. Pairs are `tiers=hot` / `tiers=all`.
+Release 0.4.0, which searched every partition separately for the best match, took 2.9 times the CPU of release 0.3.0 at 8M images.
+
+### 750 million images on 16 small machines
+
+This is a quarter-size model of the [cluster for 3B images](../docs/capacity.md), at commit `f2118dc`. Sixteen Zen 3
+machines of 2 cores and 8 GiB each run a hot and a cold node. Three log replicas, two gateways, two builders and
+two controllers run among them. Only 149M images are hot, because the headroom for uploads does not shrink with
+the model. They are in 35 partitions, and the cold ones in 203. The import took 37 minutes, with 32 more cores.
+
+| 500 searches/s for 10 minutes, with a handoff and a destroyed machine | Passed |
+|---|---|
+| Partial answers; violations | 0; 0 |
+| p99; recall | 29 / 49 ms; 0.982 / 0.961 |
+| Partitions per search; hot distances | 4.4 / 13.9; 23,800 |
+| Handoff of 1.25M images | 31 s; 42 s until hot memory was free |
+| Both replicas restored | Within 185 s |
+
+### 300 million images
+
+Eight Zen 3 machines of 8 cores each run a hot node, a cold node and a gateway. Three also run a log replica,
+and three more machines send the load and build. The hot tier is one partition on every machine, and the cold
+tier has 11. The virtual network takes about 1.4 cores of each machine, which the CPU column omits.
+
+| Commit | Searches/s | Run | Result | CPU us per search (hot, cold, gateway) |
+|---|---|---|---|---|
+| `8e6b5e9` | 35,000 | 5 minutes, with a handoff of 5M images | Passed: p99 30 / 136 ms, recall 0.979 / 0.975. The handoff took 35 s, and 171 s until hot memory was free | 1,087 (630, 301, 135) |
+| `8e6b5e9` | 42,000 | 30 s | **Failed**: p99 46 / 191 ms | 937 (532, 280, 118) |
+| `8e6b5e9` | 28,000 | Mixed peak, 40 s | **Failed**: p99 45 / 175 ms, and 51 / 281 ms with named merchants | 1,428 (791, 467, 156) |
+
+A hot search takes about 6,100 distances, or 17,200 if it names merchants, or 17,000 if its buyer sees a tenth
+of the images.
+
+### One machine
+
+`bench/local_peak.sh --find-max-rate --search-rate 16000 --duration-s 8` runs 20M images in 4 partitions per
+tier. The servers had 8 vCPUs of an AMD EPYC (family 25), and the load generator 8 others. Other benchmarks
+ran on the rest. Cells are the median and range of three alternating runs. No run had a violation.
+
+| | Commit `e0c8b21` | Release 0.2.0 |
+|---|---|---|
+| Highest passing rate, searches/s | 19,870 (19,027 to 23,629) | 17,448 (16,708 to 19,027) |
+| Server CPU per search at that rate, us | 389 (329 to 408) | 417 (369 to 431) |
+| Median recall at that rate | 0.980 / 0.980 | 0.983 / 0.981 |
+| Hot median latency at 6,000/s, ms | 1.53 (1.40 to 1.55) | 4.76 (4.62 to 4.85) |
+| Server CPU per search at 6,000/s, us | 653 (640 to 690) | 562 (498 to 677) |

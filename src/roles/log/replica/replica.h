@@ -62,7 +62,8 @@ struct ReplicaOptions {
   // A snapshot is taken after this many command bytes or entries, but not before the log has grown
   // by the size of the previous snapshot.
   std::uint64_t snapshot_interval_bytes = 256 << 20;
-  std::uint64_t snapshot_interval_entries = 500'000;
+  // A restart applies these again, at 25 to 60 us each.
+  std::uint64_t snapshot_interval_entries = 100'000;
   std::uint64_t segment_bytes = 64 << 20;
   // The size of the log suffix that stays in memory, for followers and for readers.
   std::uint64_t cached_entry_bytes = 64 << 20;
