@@ -2,13 +2,16 @@ include(GoogleTest)
 add_custom_target(unit_tests)
 add_custom_target(generated_sources)
 
+add_library(test_main STATIC ${PROJECT_SOURCE_DIR}/tests/support/test_main.cc)
+target_link_libraries(test_main PUBLIC GTest::gtest spdlog::spdlog)
+
 # kestrel_add_test(NAME SOURCES file... DEPENDS target...)
 function(kestrel_add_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE KESTREL_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
-  target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock test_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES
                        TEST_PREFIX "${KESTREL_TEST_PREFIX}")
   add_dependencies(unit_tests ${name})
