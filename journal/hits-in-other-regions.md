@@ -27,6 +27,7 @@ The work is that of a full partition of `dense-750m`.
 one and still lose later hits. So scanning for all hits whenever no match is clear would not have sufficed.
 
 The step costs 20 to 40 us in any index. On the slice of `SearchWorkTest`, that is 9% of a search with a match and 18% of one without.
+Without the step for the best match, it is 13% and 58%.
 
 ## Cold: a tight cluster in another partition (K59)
 

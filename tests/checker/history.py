@@ -5,6 +5,7 @@ import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from tests.checker.model import ERASURES_PATH
 from tests.harness.transport import HttpClient, Json
 
 NO_RESPONSE = 0
@@ -67,7 +68,7 @@ class Recorder:
         try:
             response = gateway.send_request(method, path, text or None, headers, timeout_s)
             # An erasure is the only write that 202 acknowledges.
-            is_acknowledged = idempotency_key and response.status == 202
+            is_acknowledged = (path, response.status) == (ERASURES_PATH, 202)
             outcome = (200 if is_acknowledged else response.status, response.text)
         except OSError as error:
             outcome = (NO_RESPONSE, str(error))

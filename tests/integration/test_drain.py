@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import signal
 import socket
 import threading
@@ -36,7 +37,9 @@ def test_terminated_gateway_finishes_its_request_and_exits_with_0(start_cluster)
     with pytest.raises(RuntimeError, match="timed out"):
         wait_until(lambda: not cluster.run_cli("node", "wait", "gateway-1", "--timeout=1"), "error")
 
-    cluster.config_path.write_text(cluster.config_path.read_text().replace("3600", "0"))
+    text, count = re.subn(r'(drain_s"? *= *)3600\b', r"\g<1>0", cluster.config_path.read_text())
+    assert count == 1
+    cluster.config_path.write_text(text)
     cluster.restart_nodes("gateway-1")
     wait_until(gateway.is_ready, "readiness")
     node = cluster.nodes["gateway-1"]

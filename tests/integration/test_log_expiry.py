@@ -7,11 +7,12 @@ import pytest
 
 from tests.harness.images import make_image, make_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import list_file_sizes
 from tests.harness.served_cluster import ServedCluster
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
 from tests.integration.test_health import wait_until_healthy
-from tests.integration.test_incremental_backup import add_backup, get_total_bytes
+from tests.integration.test_incremental_backup import add_backup
 from tests.integration.test_log_retention import get_log_metrics
 from tests.integration.test_site_loss import lose_site, wait_for_metric
 
@@ -57,7 +58,9 @@ def delete_record(cluster, position):
     wait_for_metric(cluster, "log_stored_position", position)
     image_ids = range(10_000, 10_500)
     cluster.gateway.load_images(make_images(image_ids))
-    wait_for_deletion(cluster, cluster.gateway.delete_images(image_ids))
+    wait_for_deletion(
+        cluster, cluster.gateway.load_items("/v1/images/delete", "image_ids", image_ids)
+    )
 
 
 def test_history_leaves_the_store_and_the_disks_but_delistings_stay(start_cluster):
@@ -72,7 +75,7 @@ def test_history_leaves_the_store_and_the_disks_but_delistings_stay(start_cluste
         gateway.load_images(make_images(image_ids))
         position = gateway.load_items("/v1/images/delete", "image_ids", image_ids)
     wait_for_deletion(cluster, position)
-    assert get_total_bytes(cluster.directory / "store/log/chunks") < 200_000
+    assert sum(list_file_sizes(cluster.directory / "store/log/chunks").values()) < 200_000
     # A replica keeps the index block of its newest records, which has up to 1 MiB.
     wait_until(lambda: max(get_log_metrics(cluster, "log_bytes")) < 1_500_000, "trimming")
 
@@ -80,7 +83,7 @@ def test_history_leaves_the_store_and_the_disks_but_delistings_stay(start_cluste
     cluster.restart_nodes(*searching_nodes, "log-0", erase_disk=True)
     cluster.wait_until_ready()
     late_image = make_image(9001, product_id=9000)
-    position = gateway.upload_images([late_image])
+    position = gateway.load_images([late_image])
     assert_absent(gateway, [*COLD_IMAGES[:2], late_image], position)
     assert_found(gateway, COLD_IMAGES[1::50], gateway.relist_products([1]))
     wait_until_healthy(cluster)
@@ -109,7 +112,7 @@ def test_handoff_repair_and_export_need_no_expired_record(start_cluster, tmp_pat
 
 
 def test_nodes_that_return_after_the_retention_recover(start_cluster):
-    cluster = start_expiring_cluster(start_cluster, **{"controller.node_timeout_s": 1})
+    cluster = start_expiring_cluster(start_cluster, **{"controller.node_timeout_s": 5})
     gateway = cluster.gateway
     fill_tiers(cluster, COLD_IMAGES, [])
     follower = min(set(cluster.get_node_names("log")) - {gateway.get_log_leader()})

@@ -82,6 +82,7 @@ def test_garbage_collection_removes_replaced_segments_only(cluster, minio):
     # Leftovers of the last build that fill more than one page of a listing.
     minio.put_empty_objects(max(list_keys("builds/")), 1100)
     replaced_keys = list_keys("builds/")
+    initial_keys = minio.list_keys()
     for _ in range(5):
         cluster.gateway.run_rebuild()
     # Each tier has one index and one row file, and the checkpoint has a header and one part.
@@ -90,6 +91,10 @@ def test_garbage_collection_removes_replaced_segments_only(cluster, minio):
         "garbage collection",
     )
     assert not replaced_keys & list_keys("builds/")
+    # The log's records and markers get new keys as time passes.
+    log_prefixes = ("log/chunks/", "log/tail/", "log/commit-markers/", "log/marker-duplicates/")
+    prefixes = ("builds/", "log/checkpoints/", *log_prefixes)
+    assert not [key for key in minio.list_keys() - initial_keys if not key.startswith(prefixes)]
     cluster.restart_nodes("hot-0", "hot-1", "cold-0", "cold-1", "builder-0", erase_disk=True)
     assert cluster.gateway.count_images() == (2000, 2000)
     cluster.gateway.run_rebuild()
