@@ -39,6 +39,11 @@ LogPosition ChangeSet::find_base_position(LogPosition row_position) const {
                                                                               : 0;
 }
 
+ChangeSet::Mask ChangeSet::ReplacementMasks::get_mask(ImageId image_id) const {
+  const auto kept = std::ranges::lower_bound(kept_images, image_id, {}, &KeptImage::image_id);
+  return kept != kept_images.end() && kept->image_id == image_id ? kept->earlier_mask : last_mask;
+}
+
 void ChangeSet::add_record(const pb::Record& record) {
   for (const auto& [change, ids] : record::list_row_changes(record.write())) {
     const ChangeRun run{change,
@@ -74,10 +79,13 @@ void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
       return;
     case RowChange::kMaskProduct: {
       if (run.kept_image_ids.empty()) return add_mask(product_masks_);
-      PartialMask& partial = partial_product_masks_[id];
-      kept_id_count_ += run.kept_image_ids.size() - partial.kept_ids.size();
-      partial = {{run.first_position + id_index, masks_imported_rows},
-                 {run.kept_image_ids.begin(), run.kept_image_ids.end()}};
+      ReplacementMasks& masks = replacement_masks_[id];
+      std::vector<KeptImage> kept_images;
+      kept_images.reserve(run.kept_image_ids.size());
+      for (const ImageId image_id : run.kept_image_ids)
+        kept_images.push_back({image_id, masks.get_mask(image_id)});
+      kept_id_count_ += kept_images.size() - masks.kept_images.size();
+      masks = {{run.first_position + id_index, masks_imported_rows}, std::move(kept_images)};
       return;
     }
     case RowChange::kMaskMerchant: {
@@ -113,14 +121,14 @@ void ChangeSet::add_matched_change(const delta::Change& change) {
 
 std::size_t ChangeSet::get_entry_count() const {
   return image_masks_.size() + product_masks_.size() + merchant_masks_.size() +
-         append_masks_.size() + kept_id_count_ + 2 * partial_product_masks_.size() +
+         append_masks_.size() + kept_id_count_ + 2 * replacement_masks_.size() +
          listing_states_.size() + attribute_changes_.get_entry_count();
 }
 
 void ChangeSet::clear() {
   for (Masks* masks : {&image_masks_, &product_masks_, &merchant_masks_}) masks->clear();
   partial_merchant_masks_.clear();
-  partial_product_masks_.clear();
+  replacement_masks_.clear();
   kept_id_count_ = 0;
   append_masks_.clear();
   listing_states_.clear();
@@ -146,8 +154,8 @@ std::size_t ChangeSet::compact_rows(std::span<ImageRow> rows) const {
     const auto is_masked_by = [&](const PartialMask& partial, std::uint64_t id) {
       return follows_row(partial.mask) && !std::ranges::binary_search(partial.kept_ids, id);
     };
-    if (const auto partial = partial_product_masks_.find(row.product_id);
-        partial != partial_product_masks_.end() && is_masked_by(partial->second, row.image_id)) {
+    if (const auto masks = replacement_masks_.find(row.product_id);
+        masks != replacement_masks_.end() && follows_row(masks->second.get_mask(row.image_id))) {
       return true;
     }
     if (const auto masks = partial_merchant_masks_.find(row.merchant_id);

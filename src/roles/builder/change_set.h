@@ -77,8 +77,21 @@ class ChangeSet {
 
   struct PartialMask {
     Mask mask;
-    std::vector<std::uint64_t>
-        kept_ids;  // Ascending: products of a merchant, or images of a product.
+    std::vector<ProductId> kept_ids;  // Ascending.
+  };
+
+  // An append can store the ID again without masking its old row, so the earlier mask must remain.
+  struct KeptImage {
+    ImageId image_id;
+    Mask earlier_mask;  // Of the last replacement that did not keep it, or zero.
+  };
+
+  // The replacements of one product that keep images.
+  struct ReplacementMasks {
+    Mask get_mask(ImageId image_id) const;
+
+    Mask last_mask = {};
+    std::vector<KeptImage> kept_images;  // Of the last replacement, by ascending ID.
   };
 
   struct AppendedRange {
@@ -106,8 +119,7 @@ class ChangeSet {
   Masks product_masks_;
   Masks merchant_masks_;
   absl::flat_hash_map<MerchantId, std::vector<PartialMask>> partial_merchant_masks_;
-  // Only the last. A kept image that an earlier one masked was uploaded again, which masks it too.
-  absl::flat_hash_map<ProductId, PartialMask> partial_product_masks_;
+  absl::flat_hash_map<ProductId, ReplacementMasks> replacement_masks_;
   std::size_t kept_id_count_ = 0;  // Of both kinds of partial masks.
   absl::flat_hash_map<ProductId, ListingState> listing_states_;
   record::AttributeChangeSet attribute_changes_;
