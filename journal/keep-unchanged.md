@@ -36,5 +36,10 @@ another snapshot format. No search could tell the difference; an export can.
 - **By reading:** the log's window omitted the pages of a late deletion, which delete images. A kept image would have been lost. It is now a mutant.
 - **By the `catalog` simulation, in 68 of 1,000 seeds:** a replica that derives a block's last records counts the uploads back from the block's end, and counted
   kept images too. The integration tests had passed.
+- **By reading, and in 2 of 6 random histories on real processes:** builds and exports remembered only a product's last replacement, because "a kept image that an earlier one
+  masked was uploaded again". An append with `--base-position` stores the ID again without a mask. Once a replacement kept that image, a rebuild restored the removed copy beside it.
+  Each kept ID now has the last mask that did not keep it. A list of all replacements would have grown with the log.
+- **By following the change feed's steps:** while a first import was pending, every `PUT` with a new image got 503, because the reserved positions are `missing`. That stopped the
+  feed for the whole import. The comparison now ignores that range: its rows are not stored yet, and the replacement masks them.
 
 The history checker cannot tell which images a late deletion in progress has removed, so its clients never overlap the two for one merchant. The simulation does.

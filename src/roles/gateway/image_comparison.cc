@@ -1,5 +1,6 @@
 #include "roles/gateway/image_comparison.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "cluster/record/kept_images.h"
@@ -21,6 +22,12 @@ bool is_image_unchanged(const pb::ImageUpload& upload, int index, const query::R
          image.merchant_id == upload.merchant_ids(index) &&
          image.category_id == (upload.category_ids().empty() ? 0 : upload.category_ids(index)) &&
          (stored.vector == vector || stored.vector == decoded);
+}
+
+// The rows of a pending import are not stored yet, and the replacement masks them.
+bool may_hold_image(const query::CoverageRange& range) {
+  return range.outcome.failure != query::Failure::kNone &&
+         range.outcome.failure != query::Failure::kImportPending;
 }
 
 class ImageComparison : public std::enable_shared_from_this<ImageComparison> {
@@ -69,7 +76,7 @@ class ImageComparison : public std::enable_shared_from_this<ImageComparison> {
 
   Status add_result(int index, const Result<query::ReadResult>& read) {
     if (!read.ok()) return absl::UnavailableError(read.status().message());
-    if (!read->vector && read->coverage.is_partial()) {
+    if (!read->vector && std::ranges::any_of(read->coverage.ranges, may_hold_image)) {
       return make_error(StatusCode::kUnavailable,
                         "a partition that may hold image_id={} did not answer in time",
                         upload_.image_ids(index));
