@@ -261,6 +261,25 @@ TEST_F(FixedMarkerKeyTest, ServesUntilTheFeatureLevelRisesAndShowsNoOutdatedCopy
   EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
 }
 
+TEST_F(FixedMarkerKeyTest, FollowsCommitsAndReplacesACorruptObject) {
+  const std::string key = list_markers("log/commit-").back().key;
+  for (const bool is_corrupt : {false, true}) {
+    ASSERT_TRUE(is_corrupt ? log.store->put_object(key, "corrupt").ok() : commit_command());
+    scheduler.run_for(2500);
+    EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+  }
+  EXPECT_THAT(list_markers(), IsEmpty());
+}
+
+TEST_F(FixedMarkerKeyTest, OnlyALastingReadErrorReplacesIt) {
+  log.store->unreadable_key = list_markers("log/commit-").back().key;
+  ASSERT_TRUE(commit_command());
+  const auto is_replaced = [&] { return log.store->unreadable_key.empty(); };
+  EXPECT_FALSE(scheduler.run_until(is_replaced, 8000));
+  ASSERT_TRUE(scheduler.run_until(is_replaced, 8000));
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+}
+
 TEST_F(CommitMarkerTest, LastingFailureIsAProblemUntilASuccessOrTheEndOfTheLeadership) {
   log::CommitMarkerUpdater updater(log.store, get_driver(a));
   const auto run_updater = [&](TimeMs duration_ms) {

@@ -158,7 +158,7 @@ void LogChecker::check_stored_records(const std::vector<pb::Record>& records,
   check_property(!records.empty(), "a read returned no record: after_position={}", after_position);
   auto expected = records_.upper_bound(after_position);
   for (pb::Record record : records) {
-    record.clear_is_redacted();
+    if (erasure_checker) record.clear_is_redacted();
     check_property(expected != records_.end() &&
                        matches_original(expected++->second.bytes, record.SerializeAsString()),
                    "a replica has a wrong record: position={}", record.first_position());
