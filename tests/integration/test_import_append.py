@@ -17,7 +17,6 @@ from tests.integration.test_import_state import (
     wait_for_writes,
     write_options,
 )
-from tests.integration.test_keep_unchanged import get_image
 from tests.integration.test_late_deletions import delete_items
 from tests.integration.test_versions import put_images
 
@@ -42,6 +41,11 @@ def append_rows(cluster, directory, rows, *options, **files):
 
 def read_manifest(cluster):
     return json.loads(cluster.run_cli("status", "--json"))["manifest"]
+
+
+def get_attributes(gateway, image_id):
+    path = f"/v1/images/{image_id}"
+    return wait_until(lambda: gateway.call_endpoint("GET", path), "a lookup")["attributes"]
 
 
 def list_images(gateway, merchant_id=1):
@@ -161,7 +165,7 @@ def test_writes_before_and_during_the_append_are_newer(cluster, tmp_path):
     assert [images[key]["product_id"] for key in (15, 25)] == ["210", "220"]
     assert [key for key, image in images.items() if not image["listed"]] == [30, 32]
     for key, attributes in ((1, {}), (31, {"price": 2}), (33, {"price": 3}), (34, {"price": 1})):
-        assert get_image(gateway, key)["attributes"] == attributes
+        assert get_attributes(gateway, key) == attributes
     assert list_images(gateway, 12) == list_images(gateway, 22) == {}
     assert parse_counts(cluster.run_cli(*arguments)) == (0, 29, 10)
 
@@ -200,7 +204,7 @@ def test_base_position_spares_rows_from_earlier_writes_for_good(cluster, tmp_pat
         change_cluster()
         listing = {key: image["listed"] for key, image in list_images(gateway).items()}
         assert listing == {1: True, 2: True, 3: True, 4: True, 5: False, 7: False, 8: False}
-        assert get_image(gateway, 4)["attributes"] == {"price": 1}
+        assert get_attributes(gateway, 4) == {"price": 1}
     with pytest.raises(RuntimeError, match="above the log's position"):
         append_rows(cluster, tmp_path, rows, "--base-position", 10**12)
 
