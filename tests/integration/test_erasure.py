@@ -2,12 +2,17 @@
 
 import json
 import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.harness.disk_scan import encode_vector, scan_files
 from tests.harness.images import make_image
+from tests.harness.minio import BUCKET
 from tests.harness.polling import wait_until
+from tests.harness.s3_proxy import S3Proxy
 from tests.harness.served_cluster import ServedCluster
 from tests.integration import erased_catalog as catalog
 from tests.integration.scenarios import assert_found
@@ -179,6 +184,66 @@ def test_restored_site_finishes_the_erasure(start_cluster, tmp_path):
         restored.restart_nodes("log-1", erase_disk=True)
         restored.wait_until_ready()
         catalog.assert_rest_is_served(restored)
+
+
+def test_erasure_waits_for_the_older_records_of_a_restored_site(start_cluster, tmp_path):
+    cluster = start_site(start_cluster, SMALL_FILES)
+    position = catalog.store_catalog(cluster.gateway)
+    cluster.gateway.run_rebuild()
+    wait_for_metric(cluster, "log_checkpoint_position", position)
+    first_tail_pattern = f"store/log/tail/*-{0:020}"
+    wait_until(lambda: not any(cluster.directory.glob(first_tail_pattern)), "the first chunk")
+    store = lose_site(cluster, position)
+    first_chunk = min(store.glob("log/chunks/*"))
+    hidden_chunk = first_chunk.rename(tmp_path / "chunk")
+    restored = prepare_empty_cluster(tmp_path / "new")
+    with pytest.raises(RuntimeError, match="the cluster may run"):
+        restored.run_cli("restore", "--input", store)
+    with restored:
+        erasure_id = catalog.request_erasure(restored.gateway)
+        catalog.wait_for_remaining(restored.gateway, erasure_id, "`kestrel restore`")
+        hidden_chunk.rename(first_chunk)
+        restored.run_cli("restore", "--input", store)
+        catalog.wait_until_done(restored.gateway, erasure_id)
+        catalog.assert_erased(restored.directory)
+
+
+def test_backup_that_began_before_an_erasure_is_not_redacted(start_cluster, minio, tmp_path):
+    cluster = start_site(start_cluster)
+    catalog.store_catalog(cluster.gateway)
+    image = make_image(6050, merchant_id=catalog.ERASED_MERCHANT_ID)
+    position = cluster.gateway.load_images([image])
+    is_pinned, may_continue = threading.Event(), threading.Event()
+
+    def refuse_builds(request):
+        if request.command != "PUT" or "/builds/" not in request.path:
+            return None
+        is_pinned.set()
+        return None if may_continue.is_set() else 503
+
+    settings = minio.get_settings()
+    credentials = ["--credentials-file", settings["store.credentials_file"]]
+    with S3Proxy(minio.address) as proxy, ThreadPoolExecutor() as executor:
+        proxy.choose_fault = refuse_builds
+        url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}"
+        backup = executor.submit(cluster.run_cli, "backup", "--output", url, *credentials)
+        try:
+            wait_until(is_pinned.is_set, "the backup's first build")
+            erasure_id = catalog.request_erasure(cluster.gateway)
+            catalog.wait_for_remaining(cluster.gateway, erasure_id, "command backup-")
+            time.sleep(8)  # Without the pin, the redaction would begin after 5 s.
+        finally:
+            may_continue.set()
+        backup.result()
+    catalog.wait_until_done(cluster.gateway, erasure_id)
+    catalog.assert_erased(cluster.directory)
+    cluster.stop_cluster()
+    options = ["--input", settings["store.url"], *credentials]
+    with prepare_restored_cluster(tmp_path / "new", *options) as restored:
+        path = f"/v1/merchants/{catalog.ERASED_MERCHANT_ID}/visibility"
+        rule = wait_until(lambda: restored.gateway.call_endpoint("GET", path), path)
+        assert rule["blocked_buyers"] == [str(catalog.ERASED_BUYER_IDS[0])]
+        assert_found(restored.gateway, [image], position)
 
 
 def test_replica_with_an_old_disk_redacts_it_again(start_cluster, tmp_path):

@@ -1,5 +1,8 @@
 #include "cluster/archive/markers.h"
 
+#include <cinttypes>
+#include <cstdio>
+
 #include "base/bytes.h"
 #include "cluster/archive/envelope.h"
 #include "io/store/content_claim.h"
@@ -14,6 +17,15 @@ constexpr std::string_view kDescriptorMagic = "KBAK";
 std::string format_origin(const pb::BackupDescriptor& backup) {
   return fmt::format("position={} checksum={:016x}", backup.position(),
                      compute_checksum(backup.SerializeAsString()));
+}
+
+Result<LogPosition> read_origin_position(store::ObjectStore& store) {
+  const Result<std::string> origin = store.get_object(kOriginMarkerKey);
+  if (absl::IsNotFound(origin.status())) return 0;
+  RETURN_IF_ERROR(origin.status());
+  LogPosition position = 0;
+  if (std::sscanf(origin->c_str(), "position=%" SCNu64, &position) == 1) return position;
+  return make_error(StatusCode::kDataLoss, "key={} has no position", kOriginMarkerKey);
 }
 
 Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup) {

@@ -28,6 +28,8 @@ inline constexpr const char* kOriginMarkerKey = "log/origin";
 
 // The contents of the origin marker.
 std::string format_origin(const pb::BackupDescriptor& backup);
+// Returns the position at which the store's log was restored, or 0 if it has no such origin.
+Result<LogPosition> read_origin_position(store::ObjectStore& store);
 // Decides that the store's log begins with `backup`, or empty if its position is 0. Idempotent.
 // Returns kFailedPrecondition if another origin was claimed.
 Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup);

@@ -21,6 +21,11 @@ void append_texts(std::vector<std::string> texts, std::vector<std::string>& outp
   std::ranges::move(texts, std::back_inserter(output));
 }
 
+void append_pins(const pb::Manifest& manifest, std::vector<std::string>& parts) {
+  for (const pb::Pin& pin : manifest.pins())
+    parts.push_back(fmt::format("command {}: it is reading the cluster", pin.name()));
+}
+
 }  // namespace
 
 std::vector<std::string> list_unrebuilt_parts(const pb::Manifest& manifest, LogPosition position) {
@@ -46,6 +51,8 @@ std::vector<std::string> list_unrebuilt_parts(const pb::Manifest& manifest, LogP
                                   manifest::get_job_kind_name(job.kind())));
     }
   }
+  // A backup or export may read the log at a position that precedes the erasure.
+  append_pins(manifest, parts);
   return parts;
 }
 
@@ -77,8 +84,7 @@ std::vector<std::string> list_unpurged_objects(const ErasureView& view, LogPosit
   };
   check_report("log/", view.cluster.leader_name());
   check_report(manifest::kBuildKeyPrefix, view.manifest.controller());
-  for (const pb::Pin& pin : view.manifest.pins())
-    parts.push_back(fmt::format("command {}: it is reading the cluster", pin.name()));
+  append_pins(view.manifest, parts);
   return parts;
 }
 

@@ -18,7 +18,7 @@ struct ErasureView {
 };
 
 // Each describes what may hold the data of the erasure at `position`, one step of it after another.
-// Segments, jobs and imports. The rebuilds may not have been requested yet.
+// Segments, jobs, imports and pins. The rebuilds may not have been requested yet.
 std::vector<std::string> list_unrebuilt_parts(const pb::Manifest& manifest, LogPosition position);
 // Nodes with files.
 std::vector<std::string> list_unpurged_nodes(const ErasureView& view, LogPosition position);

@@ -49,9 +49,7 @@ void finish_rebuilds(const summary::ErasureView& view, pb::Manifest& next) {
       !summary::list_unrebuilt_parts(next, progress.batch_position()).empty()) {
     return;
   }
-  pb::Manifest unpinned = next;
-  unpinned.clear_pins();
-  const std::set<std::uint64_t> build_ids = manifest::list_needed_build_ids(unpinned);
+  const std::set<std::uint64_t> build_ids = manifest::list_needed_build_ids(next);
   progress.set_rebuilt_position(progress.batch_position());
   progress.set_last_build_id(next.last_id());
   progress.mutable_clean_build_ids()->Assign(build_ids.begin(), build_ids.end());

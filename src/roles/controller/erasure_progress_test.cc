@@ -71,6 +71,9 @@ TEST_F(ErasureProgressTest, RedactionWaitsForEveryFileJobAndImport) {
   current.add_jobs()->add_tasks()->mutable_shuffle()->mutable_request()->set_max_position(90);
   EXPECT_EQ(advance_by(0).rebuilt_position(), 0) << "a shuffle of the log";
   current.clear_jobs();
+  manifest::add_pin(current, "backup", INT64_MAX);
+  EXPECT_EQ(advance_by(0).rebuilt_position(), 0) << "a backup";
+  current.clear_pins();
   EXPECT_EQ(advance_by(0).rebuilt_position(), 100);
 }
 
@@ -132,8 +135,10 @@ TEST_F(ErasureProgressTest, OnlyEarlierBuildsAreDeletedAtOnceAndNoPinnedOne) {
     ASSERT_OK(store->put_object(key + suffix, "index"));
   }
   manifest::add_pin(current, "backup", INT64_MAX);
+  const auto pins = std::exchange(*current.mutable_pins(), {});
   rebuild_snapshot();
   advance_by(5000);
+  *current.mutable_pins() = pins;
   current.mutable_erasure()->set_purged_position(100);
   current.set_last_id(21);
   GarbageCollector collector(*store, std::chrono::hours(1));

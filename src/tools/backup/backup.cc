@@ -236,6 +236,7 @@ Result<BackupResult> write_backup(const config::ClusterContext& cluster, LogClie
   descriptor.mutable_objects()->Add(chunks.begin(), chunks.end());
   RETURN_IF_ERROR(copy_records(client, *output, chunks.empty() ? expired_position : base.position(),
                                descriptor));
+  RETURN_IF_ERROR(check_records_not_redacted(client, descriptor.position()));
   RETURN_IF_ERROR(check_objects_exist(*output, descriptor));
   RETURN_IF_ERROR(claim_backup_kind(*output, is_incremental));
   if (is_incremental) {

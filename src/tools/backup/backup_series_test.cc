@@ -95,6 +95,21 @@ TEST_F(BackupSeriesTest, DeletionSparesTheRecordsThatAKeptOrRunningBackupCanNeed
   EXPECT_THAT(list_keys(archive::kRestoredPartKeyPrefix), ElementsAre(running_part));
 }
 
+TEST_F(BackupSeriesTest, BackupFailsIfAnErasureRedactsAfterItsPinHasExpired) {
+  start_log();
+  const auto begin_redaction = [](pb::ManifestUpdate& update) {
+    update.mutable_manifest()->clear_pins();
+    update.mutable_manifest()->mutable_erasure()->set_rebuilt_position(3);
+    return Status();
+  };
+  const auto output = std::make_shared<InterceptedStore>(location, "log/claims/", [&] {
+    ASSERT_OK(cluster.get_client().update_manifest(begin_redaction, LogCluster::get_deadline()));
+  });
+  EXPECT_THAT(add_backup(output).ToString(), HasSubstr("has redacted its records"));
+  EXPECT_THAT(list_series_positions(*location).value(), ElementsAre());
+  EXPECT_OK(add_backup(location));
+}
+
 TEST_F(BackupSeriesTest, BackupAfterAnErasureSharesNoChunkAndRestores) {
   start_log();
   ASSERT_OK(add_backup(location));

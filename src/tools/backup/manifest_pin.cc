@@ -3,6 +3,7 @@
 #include "base/sleep.h"
 #include "cluster/log_client/store_check.h"
 #include "cluster/manifest/retention.h"
+#include "io/store/object_store.h"
 
 namespace kestrel::backup {
 namespace {
@@ -63,6 +64,16 @@ Result<pb::Manifest> ManifestPin::write_pin(bool should_replace) {
     return Status();
   };
   return client_.update_manifest(add_pin, make_deadline(kPinTimeout));
+}
+
+Status check_records_not_redacted(log_client::LogClient& client, LogPosition position) {
+  ASSIGN_OR_RETURN(const auto latest, client.get_manifest(make_deadline(store::kLongRetryTimeout)));
+  const LogPosition erasure_position = latest.manifest().erasure().rebuilt_position();
+  if (erasure_position <= position) return {};
+  return make_error(StatusCode::kAborted,
+                    "the pin of position={} has expired, and the erasure at position={} has "
+                    "redacted its records; repeat the command",
+                    position, erasure_position);
 }
 
 pb::Pin* find_pin(pb::Manifest& manifest, std::string_view name) {

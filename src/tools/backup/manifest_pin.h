@@ -31,6 +31,10 @@ class ManifestPin {
   std::jthread renewal_thread_;
 };
 
+// Call after reading the records up to the pinned `position`. Returns kAborted if a later erasure
+// may have redacted them, which is possible once the pin has expired.
+Status check_records_not_redacted(log_client::LogClient& client, LogPosition position);
+
 // Returns nullptr if there is no such pin.
 pb::Pin* find_pin(pb::Manifest& manifest, std::string_view name);
 

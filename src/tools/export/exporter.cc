@@ -88,6 +88,7 @@ Result<ExportDescriptor> export_shard(const config::ClusterContext& cluster,
                               .embedding_model = cluster.cluster.settings.embedding_model};
   ASSIGN_OR_RETURN(descriptor.parts, export_images(plan, *cluster.store, read_records, options));
   RETURN_IF_ERROR(shared.check_current());
+  RETURN_IF_ERROR(backup::check_records_not_redacted(client, plan.position()));
   RETURN_IF_ERROR(check_finished_shards(options, plan.position()));
   RETURN_IF_ERROR(lock.begin_publishing());
   RETURN_IF_ERROR(publish_files(directory, state_paths, descriptor));

@@ -61,6 +61,10 @@ Result<bool> StoreRedactor::advance_round(Sweep& sweep) {
   RETURN_IF_ERROR(archive_.finish_rewrites());
   if (!sweep.cursor) {
     RETURN_IF_ERROR(archive_.refresh_listing());
+    // Before the chunks are examined, so that none arrives behind the cursor.
+    const Status status = check_restore_finished();
+    if (absl::IsUnavailable(status)) return status;
+    sweep.round_status = status;
     sweep.cursor.emplace();
   }
   std::size_t size_bytes = 0;
@@ -86,6 +90,19 @@ Result<bool> StoreRedactor::advance_round(Sweep& sweep) {
   // An old version may be the only intact copy of an object.
   if (sweep.round_status.ok()) sweep.round_status = remove_remnants(sweep, *checkpoint_key);
   return true;
+}
+
+Status StoreRedactor::check_restore_finished() {
+  const auto state = state_machine_.get_summary().state;
+  const auto gaps = archive_.list_gaps(state.position, state.manifest->expired_position());
+  // The newest records have no chunk yet.
+  if (gaps.empty() || gaps[0].last_position == state.position) return {};
+  ASSIGN_OR_RETURN(const LogPosition position, archive::read_origin_position(*store_));
+  if (gaps[0].after_position >= position) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "records before position={} have yet to be copied; let `kestrel restore` end, "
+                    "or repeat it",
+                    position);
 }
 
 Status StoreRedactor::redact_chunk(const Sweep& sweep, archive::ChunkRange range,

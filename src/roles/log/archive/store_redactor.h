@@ -41,6 +41,8 @@ class StoreRedactor {
 
   // Returns true if the round has ended.
   Result<bool> advance_round(Sweep& sweep);
+  // The restore of a lost site copies the older records, unredacted, while the cluster runs.
+  Status check_restore_finished();
   // Adds the chunk's size to `size_bytes`.
   Status redact_chunk(const Sweep& sweep, archive::ChunkRange range, std::size_t& size_bytes);
   // Returns kFailedPrecondition if a record of another history has erased data.
