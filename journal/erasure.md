@@ -53,12 +53,13 @@ Four of its first 1,000 seeds never finished: a tail object whose put had timed 
 A review found that a leader sent a new replica the original entries from its memory, after `done`. The simulation now searches messages too.
 No seed lost or kept data wrongly. Three tests of merchant scans failed because their uploads had vectors of zeros, which no gateway accepts.
 
-Two more bugs appeared on real processes, where a command overlapped the erasure.
+Three more bugs appeared on real processes, where a command overlapped the erasure.
 
 | Trigger | Result | Fix |
 |---|---|---|
 | A backup pinned a position before the erasure, and read the log after the rebuilds | It succeeded with placeholders and without the erasure. Restored, the merchant was public and had lost its blocked buyers | A pin delays the redaction too, and not only `done`. Pins have no position, so every pin does. A backup or export whose pin expired fails |
 | The restore of a lost site copied older records after the erasure was `done` | The new store held the data again. The erasure could be one that the old site had begun, so the runbook's step did not help | The leader reports the missing records as remaining |
+| That restore was repeated after the new cluster had erased and expired those records | Their chunks returned, until the leader's next listing | The restore skips what the new store's checkpoint has expired |
 
 Redacting in the restore was rejected: it cannot know of an erasure that begins while it copies.
 

@@ -6,8 +6,9 @@ import re
 import pytest
 
 from tests.harness.images import make_image, make_images
+from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
-from tests.harness.processes import list_file_sizes
+from tests.harness.processes import list_file_sizes, run_command
 from tests.harness.served_cluster import ServedCluster
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
@@ -199,6 +200,20 @@ def test_lost_site_is_restored_without_its_expired_records(start_cluster, tmp_pa
         assert restored.gateway.count_images() == (299, 299)
         assert_absent(restored.gateway, [*COLD_IMAGES[:2], HOT_IMAGES[0]])
         wait_until_healthy(restored)
+
+
+def test_repeated_restore_copies_no_record_that_has_expired_since(start_cluster, tmp_path):
+    cluster = start_cluster({"log.chunk_kb": 16}, ServedCluster, gateway=1, controller=1)
+    position = fill_tiers(cluster, COLD_IMAGES, HOT_IMAGES)
+    store = lose_site(cluster, position)
+    restored = LocalCluster(tmp_path / "new", SETTINGS)
+    options = [f"--set={key}={str(value).lower()}" for key, value in SETTINGS.items()]
+    run_command(restored.binary, "local", "--init-only", "--data-dir", restored.directory, *options)
+    restored.run_cli("restore", "--input", store)
+    with restored:
+        delete_record(restored, position)
+    restored.run_cli("restore", "--input", store)
+    assert all(last > position for last in list_last_positions(restored.directory / "store"))
 
 
 def test_retention_without_trimming_is_refused(start_cluster):

@@ -191,7 +191,12 @@ Status LostStore::copy_recent_records(archive::Archive& target, std::size_t thre
 
 Status LostStore::copy_history(archive::Archive& target, std::size_t thread_count) const {
   RETURN_IF_ERROR(target.refresh_listing());
-  const std::vector<ChunkRange> gaps = target.list_gaps(get_position(), get_expired_position());
+  // The running cluster may have expired and erased records since. It deletes a chunk only after a
+  // checkpoint has its expiry.
+  const pb::Checkpoint last =
+      archive::read_last_checkpoint(target.get_store()).value_or(pb::Checkpoint());
+  const std::vector<ChunkRange> gaps = target.list_gaps(
+      get_position(), std::max(get_expired_position(), last.manifest().expired_position()));
   std::vector<ChunkRange> ranges = records_->list_ranges(get_expired_position());
   std::erase_if(ranges, [&](ChunkRange range) {
     const auto gap =
