@@ -58,6 +58,7 @@ are single runs on a loaded machine, and show only large effects.
 - [viral-product](viral-product.md): Spreading the searches of one product
 - [backfills](backfills.md): Reserving capacity for other keys' uploads
 - [large-clusters](large-clusters.md): A cold start and the idle cost with 154 nodes
+- [growth](growth.md): Four years of handoffs
 - [work-budget](work-budget.md): Bounding expensive searches
 - [local-replica](local-replica.md): Preferring the replica on the gateway's machine, and the gateway's wakeups
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries

@@ -18,6 +18,9 @@ intervals of 10 s. Uniform searches gave 1.08 to 1.09.
 The host was saturated in the last two rows, and up to 15% of the searches were incomplete. Saturation evens out CPU time by itself:
 in the second run, gateways without the new cost gave 1.41 and 1.42 afterwards, against 1.31. So the gain of that step is not settled.
 
+Three runs of the final code on an idle 32-vCPU machine had no incomplete answer. They gave 1.67 to 1.80 from 0 s, **1.44 to 1.50** from 10 s, and 1.46 to 1.49 from 20 s.
+That is at the goal, without a margin.
+
 I expected replicas to be the whole answer. But a search of these small partitions reads 17 of them, so the product's own partition had
 only about 2.5 times the mean count and gained one replica. The set cover then chose the same few nodes for every search of the product. Latency did not
 correct that, because nothing queues at a quarter of a core. Nodes now report their CPU share, which also moves other searches away from a busy node.
