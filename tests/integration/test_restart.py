@@ -61,6 +61,7 @@ def test_wait_fails_with_the_condition_that_is_not_met(start_cluster):
 
     store_directory = cluster.directory / "store"
     unmounted_directory = store_directory.rename(cluster.directory / "unmounted")
+    cluster.kill_nodes("cold-1")  # Otherwise cold-0 copies the partition from this peer.
     cluster.restart_nodes("cold-0", erase_disk=True)
     assert_timeout("cold-0 has 1 partitions to load", "cold-0", timeout_s=4)
     unmounted_directory.rename(store_directory)
