@@ -1,29 +1,32 @@
 # A restart of a log replica during a zone outage
 
-**How it was known.** With two of five replicas down, the restart of a third refused every search until an operator accepted data loss.
+**How it was known.** With two of five replicas down, the restart of a third refuses every search until the zone returns or an operator accepts data loss.
 
 | Option | Verdict |
 |---|---|
 | Demote both silent voters | Unsafe: two disks could hold the only copies (`WEAK_DEMOTION_LOWERS_MAJORITY`) |
 | Demote both, but apply no record before three replicas hold it | Neither modelled nor built. It needs a second commit index in reads, snapshots, trimming and the marker |
-| Demote one as before, and seal the other four | **Chosen.** Two recovered voters of four [already end a recovery](h12-log-waits-for-operator.md), and every commit still needs three |
+| Demote one as before, and seal the other four | Built, and reverted: it loses writes after a forced recovery |
+| Wait for the zone or for an operator | **Kept** |
 
-A leader sealed only a configuration without standbys. A demoted one does no harm: it votes again only after an entry has made it a learner, which three voters
-commit and which lifts the seal. The restarted replica also waited 2 s for the silent voter. Safety does not depend on that time, which is now 550 ms.
+## Why the seal is unsafe beside a demoted replica
 
-**What remains.** No write or confirmation succeeds while the third replica is down, so searches continue only through a restart that fits into their 4 s.
-A restart before the demotion, or of two replicas, still waits for the zone or for an operator.
+[Two recovered voters of a sealed four](h12-log-waits-for-operator.md) end a recovery, because no change can commit without one of them. A demoted replica seemed harmless: it votes again
+only after an entry has made it a learner, which lifts the seal. Spin agreed, exhaustively, in three checks of 0.4 to 5.4 million states, and so did 2,000 seeds of random faults. Neither had a forced recovery,
+in which a demoted replica votes at once. An independent model tester built this schedule (simulated):
 
-## Checks
+1. E is demoted, and A to D are sealed. C and D are then partitioned, but keep running. The store is down.
+2. E returns. `recover-log` makes A, B and E a majority, which acknowledges writes.
+3. B and E fail, the partition ends, and A restarts with an old or empty disk.
+4. A recovers from C and D, without those writes, although only one disk was lost.
 
-| Spin, exhaustive | States |
+Without the seal, or with a current commit marker, A waits. `ZoneOutageTest.VotersThatMissedAForcedRecoveryEndNoRecovery` runs the schedule, and the mutant `configuration_with_demoted_replica_is_sealed` is the reverted rule.
+
+| Repair | Verdict |
 |---|---|
-| Four sealed voters of five configured replicas, with two lost disks | 5,379,123 |
-| The same with the demoted replica, its admission as a learner, and one restart | 1,842,169 |
-| Any number of membership changes, now with a seal beside a demoted replica | 435,356 |
-
-With a second entry, which could promote the learner, the search was stopped at 5 GB without a violation or a verdict; so was one with two restarts among five replicas.
-`ZoneOutageTest` ran 2,000 seeds of random faults while the zone fails and returns, without a violation, and runs 10 in CI. It also requires a commit within 2.5 s of a restart with an old disk (simulated).
+| Count no demoted replica in a forced recovery of a sealed configuration | Three surviving disks of five could then not be recovered |
+| Await the marker beside a demoted replica | Not enough: the marker is stale after a store outage |
+| That, and commit nothing after such a forced recovery until the marker has its term | Neither modelled nor built. Both recoveries would need the store |
 
 ## A cold start with four of five replicas
 

@@ -147,9 +147,6 @@ LARGE_CHECKS = [
         ),
         ["REMOVAL_IGNORES_SEAL"],
     ),
-    # The same with a fifth replica that is demoted.
-    Check("recovery", "SEALED N=4 CONFIGURED=5 TERMS=3 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"),
-    Check("recovery", "SEALED N=5 VOTERS=4 CHANGEABLE=1 TERMS=3 ENTRIES=1 CAMPAIGNS=1 RESTARTS=1"),
     Check("recovery", GROWTH_BOUNDS),
     Check("recovery", f"{GROWTH_BOUNDS} LAGGING=2", "WEAK_GROWTH_SKIPS_VOTER"),
     Check("recovery", "N=3 TERMS=3 ENTRIES=2 CAMPAIGNS=2 RESTARTS=3"),

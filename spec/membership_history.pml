@@ -207,7 +207,7 @@ end:
      }
 #ifdef MARKER
   :: d_step {
-       stale_polled == 0 && COUNT(voters) == 4 && members == voters ->
+       stale_polled == 0 && COUNT(voters) == 4 && (members | demoted) == voters ->
        stale_polled = members | previous_members;
        stale_voters = voters;
        is_stale_sealed = true;

@@ -324,7 +324,7 @@ inline poll_peer(peer) {
 #define IS_HALF_COMPLETE (HAS(fenced, self) && HAS_RECOVERED_HALF)
 
 inline poll_recovered_peer(peer) {
-  HAS(voters[0], peer) && HAS(recovering, self) && !HAS(recovering, peer) &&
+  peer < N && HAS(recovering, self) && !HAS(recovering, peer) &&
       (!HAS(fenced, self) || term[peer] >= term[self]) ->
   observe_term(term[peer]);
   recovered_answers[self] = recovered_answers[self] | BIT(peer);

@@ -51,23 +51,6 @@ def test_killed_addition_blocks_no_restart_and_leaves_no_member(start_cluster):
     wait_until(lambda: "log-9" not in get_votes(cluster), "the end of the addition")
 
 
-def test_each_replica_restarts_during_a_zone_outage(start_cluster):
-    cluster = start_cluster({"log.voter_timeout_s": 3}, ServedCluster, log=5)
-    fill_tiers(cluster, [], IMAGES)
-    wait_until(lambda: all(get_votes(cluster).values()), "five voters")
-    cluster.kill_nodes("log-3", "log-4")
-    wait_until(lambda: sum(get_votes(cluster).values()) == 4, "the demotion")
-    for index in range(3):
-        # The leader appends one configuration per commit, and the seal is the third.
-        for _ in range(4):
-            cluster.gateway.load_items("/v1/images/delete", "image_ids", [index])
-        cluster.restart_nodes(f"log-{index}", erase_disk=index == 1)
-        cluster.wait_until_ready()
-    assert cluster.gateway.count_images() == (len(IMAGES) - 3, 0)
-    cluster.start_nodes("log-3", "log-4")
-    wait_until(lambda: all(get_votes(cluster).values()), "the readmission")
-
-
 def test_four_of_five_replicas_restart_and_readmit_the_fifth(start_cluster):
     cluster = start_cluster({"log.voter_timeout_s": 3}, ServedCluster, log=5)
     cluster.kill_nodes("log-4")

@@ -285,6 +285,32 @@ TEST(LogScenarioTest, UnrepairableLogIsDiscardedOnlyForAPeerThatIsAsUpToDate) {
   }
 }
 
+// The archiver compares each chunk with the local entries, so it would stop at the unreadable one.
+TEST(LogScenarioTest, UnreadableEntryIsAbandonedIfEveryPeerHasTrimmedIt) {
+  constexpr raft::Index kUnreadableIndex = 20;
+  LogOptions options;
+  options.replica.cached_entry_bytes = 0;
+  options.replica.segment_bytes = 1;
+  options.replica.snapshot_interval_entries = 5;
+  Scenario test(3, 1, options);
+  const auto get_first_index = [&](int index) {
+    return test.log.get_consensus(index).get_log().get_first_index();
+  };
+  // These commands produce no records, so they need no archive.
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(test.commit_command());
+  for (const int index : {test.a, test.b}) test.get_driver(index).trim_prefix(2 * kUnreadableIndex);
+  test.scheduler.run_for(2000);
+  ASSERT_GT(std::min(get_first_index(test.a), get_first_index(test.b)), kUnreadableIndex);
+  ASSERT_EQ(get_first_index(test.c), 1);
+
+  SimulatedFileSystem& disk = test.log.get_machine(test.c).disk;
+  disk.should_fail_read = [](auto) { return true; };
+  ASSERT_FALSE(test.get_driver(test.c).read_entries(kUnreadableIndex, 1).ok());
+  disk.should_fail_read = [](auto) { return false; };
+  test.scheduler.run_for(2000);
+  EXPECT_GT(get_first_index(test.c), kUnreadableIndex);
+}
+
 TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
   Scenario test(5);
   test.log.crash_replica(test.a);

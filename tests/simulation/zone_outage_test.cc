@@ -12,8 +12,6 @@ constexpr std::uint64_t kZoneSeedCount = 10;
 struct ZoneOutage : Scenario {
   explicit ZoneOutage(std::uint64_t seed) : Scenario(5, seed, make_options()) {
     open_log();
-    old_disks = {log.get_machine(a).disk.copy_image(), log.get_machine(b).disk.copy_image(),
-                 log.get_machine(c).disk.copy_image()};
     log.network.should_drop = [this](const raft::wire::Message& message) {
       const auto is_in_zone = [this](const std::string& name) {
         return name == SimulatedLog::get_name(d) || name == SimulatedLog::get_name(e);
@@ -30,18 +28,18 @@ struct ZoneOutage : Scenario {
     return options;
   }
 
-  std::vector<DiskImage> old_disks;
   bool is_zone_down = true;
 };
 
-// Gateways refuse searches after 4 s without a confirmation.
-TEST(ZoneOutageTest, WritesResumeSoonAfterARestartWithAnOldDisk) {
+TEST(ZoneOutageTest, RestartedReplicaWaitsForTheZone) {
   ZoneOutage outage(1);
-  for (const int ordinal : {0, 1, 2}) {
-    ASSERT_TRUE(outage.commit_command());
-    outage.restart_with_disk((outage.a + ordinal) % 5, outage.old_disks[ordinal]);
-    EXPECT_TRUE(outage.commit_command(2500)) << outage.log.describe_replicas();
-  }
+  const DiskImage old_disk = outage.log.get_machine(outage.c).disk.copy_image();
+  ASSERT_TRUE(outage.commit_command());
+  outage.restart_with_disk(outage.c, old_disk);
+  outage.scheduler.run_for(100);
+  EXPECT_FALSE(outage.commit_command());
+  outage.is_zone_down = false;
+  EXPECT_TRUE(outage.commit_command()) << outage.log.describe_replicas();
 }
 
 TEST(ZoneOutageTest, RandomFaultsLoseNoEntryWhileTheZoneReturnsAndFails) {
@@ -58,6 +56,35 @@ TEST(ZoneOutageTest, RandomFaultsLoseNoEntryWhileTheZoneReturnsAndFails) {
     faults.stop_faults();
     ASSERT_TRUE(outage.commit_command(20'000)) << outage.log.describe_replicas();
   }
+}
+
+// The demoted replica `e` replaces a voter in a forced recovery with `a` and `b`, which `c` and `d`
+// miss in a partition. The store is down, so the commit marker lacks the new entries too.
+TEST(ZoneOutageTest, VotersThatMissedAForcedRecoveryEndNoRecovery) {
+  Scenario test(5, 1, ZoneOutage::make_options());
+  test.open_log();
+  test.log.crash_replica(test.e);
+  test.scheduler.run_for(4000);
+  for (const int index : {test.c, test.d}) test.isolate_replica(index);
+  test.log.store->is_down = true;
+  test.log.start_replica(test.e);
+  ASSERT_FALSE(test.commit_command(3000));
+  for (const int index : {test.a, test.b, test.e}) test.get_driver(index).force_recovery();
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(3000);
+  const raft::EntryId expected_entry = test.log.get_consensus(test.b).get_log().get_last_id();
+
+  for (const int index : {test.a, test.b, test.e}) test.log.crash_replica(index);
+  test.scheduler.run_for(100);
+  test.log.network = {};
+  test.restart_with_disk(test.a, {});
+  EXPECT_FALSE(test.commit_command());
+  EXPECT_FALSE(test.log.has_recovered(test.a));
+
+  test.log.store->is_down = false;
+  for (const int index : {test.b, test.e}) test.log.start_replica(index);
+  ASSERT_TRUE(test.commit_command(10'000)) << test.log.describe_replicas();
+  EXPECT_TRUE(test.log.get_consensus(test.log.find_leader()).get_log().contains(expected_entry));
 }
 
 }  // namespace

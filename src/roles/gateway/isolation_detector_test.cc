@@ -1,6 +1,6 @@
 #include "roles/gateway/isolation_detector.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -133,6 +133,28 @@ TEST_F(IsolationDetectorTest, ElectionIsolatesNoGateway) {
     }
   }
   EXPECT_FALSE(was_any_isolated());
+}
+
+// K90 of docs/known-issues.md.
+TEST_F(IsolationDetectorTest, OwnDelayedProbeDoesNotIsolateTheOnlyGateway) {
+  // The log fails at time 0. One search node then reads a steady probe at `read_time_ms`, another
+  // 400 ms later, and each relays that for 500 ms.
+  const auto becomes_isolated = [&](int read_time_ms) {
+    IsolationDetector detector("only");
+    const Clock::time_point confirmed_at{std::chrono::milliseconds(time_ms)};
+    for (int elapsed_ms = 0; elapsed_ms < 3000 && !detector.is_isolated(); elapsed_ms += 50) {
+      const Clock::time_point now = confirmed_at + std::chrono::milliseconds(elapsed_ms);
+      detector.record_tick(topology, confirmed_at, now);
+      for (const int index : {0, 1}) {
+        const int report_age_ms = elapsed_ms - read_time_ms - 400 * index;
+        if (report_age_ms >= 0 && report_age_ms % 200 == 0)
+          detector.record_response(topology->nodes[index].name, report_age_ms < 500, now);
+      }
+    }
+    return detector.is_isolated();
+  };
+  ASSERT_FALSE(becomes_isolated(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(becomes_isolated(1200)), "becomes_isolated");
 }
 
 TEST_F(IsolationDetectorTest, NewGatewayIsNotSteadyBeforeAnyResponse) {

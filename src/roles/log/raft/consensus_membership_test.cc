@@ -323,43 +323,6 @@ TEST_F(MembershipTest, ErasedVoterOfFourRecoversBesideADeadOne) {
   EXPECT_TRUE(get_consensus('d').get_log().contains(expected_entry));
 }
 
-// The zone of "d" and "e" is down.
-TEST_F(MembershipTest, EachReplicaRestartsDuringAZoneOutageOnceOneVoterIsDemoted) {
-  start_cluster("abcde");
-  for (const char name : {'a', 'b', 'c'}) get_consensus(name).allow_sealing();
-  stop_replicas("de");
-  run_for(kVoterTimeoutMs + kSettleTimeMs);
-  for (const char name : {'c', 'b', 'a'}) {
-    const EntryId expected_entry = get_consensus(name).get_log().get_last_id();
-    replicas[name] = {.has_lost_log = true};
-    start_replicas({name});
-    run_for(2000);
-    EXPECT_FALSE(get_consensus(name).is_recovering()) << name;
-    EXPECT_TRUE(commits_command()) << name;
-    EXPECT_TRUE(get_consensus(name).get_log().contains(expected_entry)) << name;
-  }
-  start_replicas("de");
-  run_until_configuration("abcde//");
-}
-
-TEST_F(MembershipTest, DemotedReplicaDoesNotCountTowardTheHalf) {
-  start_cluster_with_demoted_replica();
-  get_consensus('a').allow_sealing();
-  // "e" recovers, but its leader never learns that.
-  should_drop = [](const wire::Message& message) {
-    return message.sender() == "e" && message.has_append_response() &&
-           !message.append_response().is_recovering();
-  };
-  start_replicas("e");
-  run_for(kSettleTimeMs);
-  ASSERT_FALSE(get_consensus('e').is_recovering());
-  ASSERT_TRUE(get_consensus('c').get_log().is_configuration_sealed());
-  stop_replicas("ab");
-  start_replicas("c");
-  run_for(kSettleTimeMs);
-  EXPECT_TRUE(get_consensus('c').is_recovering());
-}
-
 TEST_F(MembershipTest, RecoveringVotersDoNotCountTowardTheHalf) {
   start_sealed_cluster();
   stop_replicas("a");
