@@ -37,6 +37,22 @@ change a routing node. The command now cancels that job in an update of its own.
 **Left open.** A staged delisting reaches only segments that the import builds. The command sends the delistings again after the commit, for the images that their
 products already had. Sending them before the commit would outlast an abort.
 
+## Open: an imported image that was removed through its product
+
+A row is skipped if a search node lists its ID, or a record names its ID, product or merchant. An imported image whose product was deleted meets neither condition when the new row has another product.
+Test: `test_append_restores_moved_image.py`. These options were judged on paper:
+
+| Option | Verdict |
+|---|---|
+| Search nodes list masked rows too | Rejected. A rebuild drops them, and an erasure forces one, so the result would depend on timing |
+| Read the earlier import's row files | Rejected. Merges drop the masked rows there too, and garbage collection deletes the originals |
+| Skip every unknown ID after a product's deletion | Rejected. It would drop new images |
+| Keep each append's input signature, and end a repeated command at once | Needs a field in `AppendedImport`, and misses other files with the same row |
+| Store the IDs that masks remove from imported rows | Complete, but a new format |
+
+The last needs each build that drops imported rows to write their IDs with the masking position, for `--base-position`. Merges, splits, backups and garbage collection must carry those sets, and the ID listing must
+return them with the rows that are still masked. They cost up to 16 bytes per removed image, and an erasure would leave the IDs of its product's images behind.
+
 ## Measured
 
 1,000,000 rows in four `.npy` files with CSV, into 4 cold partitions, with `--threads 4` and one builder of 4 threads. All processes shared 6 vCPUs of a busy AMD EPYC virtual

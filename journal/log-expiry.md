@@ -37,6 +37,18 @@ Rebuilds write manifest updates, which would age and cause the next rebuilds, so
 | A lagging log replica | Reads the bound from the store's checkpoint before it reports a gap |
 | Export, masks, deltas and late deletions | Unchanged: they begin at a segment's position, or read the search nodes |
 
+## An import that outlives its commit
+
+**Symptom.** A first import with `--versions` supersedes clients' lower versions after its commit, from the whole log. The commit ends the preparation that prevented expiry, and
+the command took an expired log as proof that the change feed had caught up. It succeeded, and the lower versions stayed.
+
+**Fix.** The update that completes the files adds the pin `import-versions`, which keeps no builds. The command renews it hourly while it waits, and shard 0 removes it after the uploads. An expired log is an error.
+
+**Cost.** Every pin delays erasures, so this one lasts 25 hours: a backup's 30 minutes would end before an operator repeats a killed command. The manifest does not record that a run
+succeeded, so repeating a finished command after expiry fails too.
+
+**Test.** `test_repeated_import_supersedes_the_lower_version`. Without the pin it failed in 2 of 2 runs, with the new error. No test covers the renewal.
+
 ## Measured
 
 One run on 6 busy cores of an AMD EPYC virtual machine: 200,000 images, a retention of 1.7 s, and cycles that delist and delete a million products, a tenth with an image.

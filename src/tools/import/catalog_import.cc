@@ -521,15 +521,26 @@ Status append_catalog_state(log_client::LogClient& client, const CatalogState& s
       .append_writes(merchant_ids);
 }
 
+bool has_product_versions(const CatalogState& state) {
+  return std::ranges::any_of(state.writes, [](const pb::Write& write) {
+    return write.has_import_versions() && write.import_versions().kind() == pb::VERSION_KIND_IMAGES;
+  });
+}
+
 Result<absl::flat_hash_set<ProductId>> supersede_older_writes(log_client::LogClient& client,
                                                               const CatalogState& state,
                                                               const InputReader& read_input) {
-  if (std::ranges::none_of(state.writes, &pb::Write::has_import_versions))
-    return absl::flat_hash_set<ProductId>();
   ASSIGN_OR_RETURN(log_client::LogState initial,
                    client.get_state(make_deadline(kStateQueryTimeout)));
-  // Only a repeated command can find the log expired, long after the change feed has caught up.
-  if (initial.manifest->expired_position() > 0) return absl::flat_hash_set<ProductId>();
+  if (const LogPosition position = initial.manifest->expired_position(); position > 0) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the rows are imported, but the log has expired through position {}, so the command cannot "
+        "find the products that clients wrote with a lower version than --versions has. Unless an "
+        "earlier run succeeded, send the current state of the products that clients wrote before "
+        "the import through the API",
+        position);
+  }
   return CatalogImport(client, state, std::move(initial), {.read_input = read_input}, {},
                        ImportStep::kSupersession)
       .supersede_writes();

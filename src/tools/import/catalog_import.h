@@ -30,9 +30,12 @@ struct ImportRun {
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
                             std::span<const MerchantId> merchant_ids, const ImportRun& run);
 
+bool has_product_versions(const CatalogState& state);
+
 // Lets the files' higher versions of products' images win over clients' writes: raises the stored
 // versions, and deletes VersionConflicts::get_obsolete_images. Returns the products whose rows the
-// caller must then upload, because those writes mask or change them in a bulk import.
+// caller must then upload, because those writes mask or change them in a bulk import. Returns
+// kFailedPrecondition if any record has expired.
 Result<absl::flat_hash_set<ProductId>> supersede_older_writes(log_client::LogClient& client,
                                                               const CatalogState& state,
                                                               const InputReader& read_input);

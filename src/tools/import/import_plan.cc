@@ -15,6 +15,7 @@
 #include "index/common/row_costs.h"
 #include "tools/import/hot_row_size.h"
 #include "tools/import/row_tags.h"
+#include "tools/import/versions_pin.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -403,6 +404,8 @@ Status remove_import(pb::Manifest& manifest) {
   }
   manifest.clear_pending_import();
   manifest.clear_import_preparation();
+  // After a first import's commit, the pin is not that of the removed import.
+  if (manifest.imported_through_position() == 0) remove_versions_pin(manifest);
   manifest::remove_pin(manifest, manifest::kImportTrainingPin);
   manifest::erase_matching(*manifest.mutable_jobs(),
                            [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_IMPORT; });

@@ -23,6 +23,7 @@
 #include "tools/import/row_marks.h"
 #include "tools/import/row_tags.h"
 #include "tools/import/snapshot_version.h"
+#include "tools/import/versions_pin.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -248,6 +249,16 @@ class Importer {
     return client_.get_manifest(make_deadline(kLogTimeout));
   }
 
+  bool needs_versions_pin() const {
+    return !options_.appends && has_product_versions(source_.get_catalog_state());
+  }
+
+  Result<pb::ManifestResponse> get_manifest_and_renew_pin() {
+    ASSIGN_OR_RETURN(pb::ManifestResponse state, get_manifest());
+    if (needs_versions_pin()) RETURN_IF_ERROR(renew_versions_pin(client_, state));
+    return state;
+  }
+
   Status check_store() {
     return log_client::check_store_not_outdated(client_, make_deadline(kLogTimeout));
   }
@@ -406,10 +417,12 @@ class Importer {
     RETURN_IF_ERROR(store_row_tags(client_, source_, input.scan));
     ASSIGN_OR_RETURN(const pb::ImportPlan plan,
                      write_import_files(context, input.scan, input.rows, state.manifest()));
+    ASSIGN_OR_RETURN(const pb::ManifestResponse latest, get_manifest());
     const auto set_plan = [&](pb::Manifest& next) {
       RETURN_IF_ERROR(check_store());
       pb::Job* job = manifest::find_by_id(*next.mutable_jobs(), job_id);
       if (job != nullptr) *job->mutable_import_plan() = plan;
+      if (needs_versions_pin()) add_versions_pin(latest.log_time_ms(), next);
       return check_preparation(next);
     };
     // The log defers this update until it can list the files.
@@ -526,7 +539,7 @@ class Importer {
       // Each poll transfers the whole manifest, so a long import polls less often.
       std::this_thread::sleep_for(std::clamp<Clock::duration>((Clock::now() - start_time) / 20,
                                                               kPollInterval, kSlowPollInterval));
-      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
+      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest_and_renew_pin());
       const pb::Job* job = manifest::find_by_id(state.manifest().jobs(), first.id());
       if (job == nullptr && !is_committed(state.manifest())) {
         return absl::AbortedError("the import was aborted");
@@ -545,7 +558,7 @@ class Importer {
   // ones.
   Status wait_for_replicas() {
     for (bool has_printed = false;; std::this_thread::sleep_for(kSlowPollInterval)) {
-      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
+      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest_and_renew_pin());
       ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                        client_.get_cluster_status(make_deadline(kLogTimeout)));
       const auto is_served = [&](Tier tier) {
@@ -620,8 +633,14 @@ class Importer {
           manifest.imported_state_fingerprint(), state);
     }
     RETURN_IF_ERROR(wait_for_replicas());
-    if (options_.shard_index == 0)
+    if (options_.shard_index == 0 && needs_versions_pin()) {
       RETURN_IF_ERROR(upload_superseding_rows(client_, source_, options_));
+      const auto remove_pin = [](pb::Manifest& next) {
+        remove_versions_pin(next);
+        return Status();
+      };
+      RETURN_IF_ERROR(update_manifest(remove_pin).status());
+    }
     if (planned_row_count_) {
       fmt::print("Imported {} images in {:.1f} s.\n", *planned_row_count_, stopwatch_);
     } else {
