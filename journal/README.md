@@ -144,6 +144,7 @@ are single runs on a loaded machine, and show only large effects.
 - [endpoint-timing](endpoint-timing.md): The load generator, and each endpoint against release 0.1.0
 - [comparison-with-0.2.0](comparison-with-0.2.0.md): One machine, overload and each endpoint against release 0.2.0
 - [recall-fixes-at-48m](recall-fixes-at-48m.md): The cost of both indexes' recall fixes at 48M images
+- [release-0.5.0-at-48m](release-0.5.0-at-48m.md): The cost of the changes for 0.5.0 at 48M images
 
 ## Bugs
 
