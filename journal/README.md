@@ -334,3 +334,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [incremental-backups](incremental-backups.md): Incremental backups, and going back to a position
 - [appending-imports](appending-imports.md): Importing more than once, snapshot versions, and higher versions that win
 - [gray-failures](gray-failures.md): Draining, nodes that are alive but useless, and repair without the store
+- [scheduling-thresholds](scheduling-thresholds.md): Scheduling: tuning values and measurements
