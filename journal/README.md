@@ -335,3 +335,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [appending-imports](appending-imports.md): Importing more than once, snapshot versions, and higher versions that win
 - [gray-failures](gray-failures.md): Draining, nodes that are alive but useless, and repair without the store
 - [scheduling-thresholds](scheduling-thresholds.md): Scheduling: tuning values and measurements
+- [time-at-3b-large-hot](time-at-3b-large-hot.md): 3 billion images, with the hot tier on large machines
