@@ -56,3 +56,25 @@ otherwise revoke the wrong serial.
 - A gateway's certificate can write the catalog and the visibility rules.
 - A node with an empty disk accepts revoked certificates until it has caught up.
 - Store credentials are separate, and every node has some.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Revocation
+
+`kestrel node remove` and `replace` record the certificate's serial number in the manifest. They
+find it there even if the operator's `tls/` is outdated, and so does `rotate-certificate`. Every node
+refuses that certificate as soon as it has applied the change, also on open connections, and remembers
+it in `DATA_DIRECTORY/revoked`. A node that is cut off from the log, or starts with an empty disk,
+learns of it when it catches up. A forced recovery needs a majority of the log replicas to accept the
+certificate.
+
+| Leaked key | Remedy |
+|---|---|
+| A node's | `kestrel node replace`, or `remove` and then `add` under the same name, which issues a new certificate. If a gateway's process was compromised, replace the API keys too. Replace that machine's store credentials |
+| A log replica's, if it may have been used | Restore a backup into a new cluster |
+| `tls/admin.key` | `kestrel rotate-certificate --config FILE`, where `tls/ca.key` is. It replaces `tls/admin.*` and revokes the previous certificate, also for other operators who hold a copy. Then check `kestrel key list` and `kestrel status` for changes that are not yours |
+| `tls/ca.key` | Restore a backup into a new cluster: the authority cannot be revoked |
+
+HTTPS clients do not see revocations.

@@ -72,3 +72,35 @@ A change of a product's attributes names no merchant, so a merchant's erasure do
 | The uploads in the log | Lacks imported products |
 | A scan by the gateway, before the deletion | Lacks deleted products, and the request would wait for the cold tier |
 | The rows that the rebuilds drop | Lacks what earlier rebuilds dropped, and puts unbounded lists in the manifest |
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Mechanism
+
+The controller records each step in the manifest's `ErasureProgress`. Every step can be repeated, so a crash costs only time.
+
+| Step | Condition | What follows |
+|---|---|---|
+| Batch | As above | Builders replace each segment that does not reflect the deletions |
+| Rebuilt | No segment, row file, job or import predates them, no backup or export is running, the store has their records, and 5 s have passed | Search nodes and garbage collection delete the earlier builds. The log redacts its records, and replaces its snapshots and its checkpoint |
+| Purged | Every log replica, search node and builder has reported that | The leader and the controller examine the store again, since a node may have written to it until then |
+| Done | Both have found no data, and no backup or export is running | |
+
+*Redaction* replaces a vector by zeros, and a value or buyer ID by the lowest one of the same size. Records keep their positions, and each replica keeps the other uploads,
+so the store never becomes their only copy. A replica replaces a segment, and the leader a chunk, only after reading its copy back. Every start of a replica repeats
+the redaction, because its disk may be an old one.
+
+An erasure cannot see a write that the store completes after the last check, long after reporting a timeout. Garbage collection or the next erasure removes such an object.
+
+### Cost
+
+An ID does not tell which partitions have held its images, so each *batch* of erasures rebuilds every partition. A batch takes all waiting requests.
+It starts once the rebuilds of the last one have ended, and no sooner than 1 s for each 35,000 images after that one's start: a day at 3B images.
+Rebuilds start only while fewer than 4 jobs run. Each log replica then reads its log at 50 MB/s, and the leader reads the archive twice.
+
+`python -m bench.lifecycle.erasure` erases 100 merchants with 136,000 of 1M images, of which a quarter were uploaded. It is done after 19 to 22 s
+(measured, three runs on 6 shared cores of an AMD EPYC virtual machine, with a directory store). At 3B images a batch takes about 16 core-hours of builders, who read and write
+about 3 TB, and every search node downloads its indexes again. That is 2 hours with two builders of 4 cores (extrapolated). Replicas read a year's untrimmed log in about 2 hours more.
+Search latency during a batch has not been measured.

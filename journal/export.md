@@ -78,3 +78,40 @@ load averages of 30 to 57. A local cluster with `partition.max_rows=1000000` hel
 About 60% of the export's CPU is in the kernel, for reading and writing files. A second export, of the
 new cluster, had the same row fingerprint and state checksum as the first. At this rate, 3B rows take
 about one core-hour per pass (extrapolated), so the store's bandwidth decides. No S3 store was timed.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Several machines
+
+Run the command with `--shard 0/N` to `--shard N-1/N`, in any order, into one directory or several.
+Give every shard the same `--export-id`, and every export a new one:
+
+```sh
+kestrel export --config cluster.toml --output /data/catalog --shard 0/4 --export-id 2027-01-08
+```
+
+The first shard to start chooses the log position, and the others with its ID join it. The cluster keeps that
+position's objects until the last shard has finished, or until no shard has run for 30 minutes.
+Within that time, any shard can be repeated alone, in any directory. Shards of two exports are never imported together.
+
+Without an ID, a cluster has one export in progress for each `N` above 1, and a shard's history decides:
+
+| In the export in progress, the shard | Effect |
+|---|---|
+| Has not started, or was interrupted in this directory | It joins, even if you have abandoned that export |
+| Has finished | It starts a new export, and the unfinished shards of the old one fail |
+| Was interrupted in another directory | It joins with `--resume`. Otherwise it starts a new export, or fails if another shard has finished |
+
+### Cost
+
+| Resource | Use |
+|---|---|
+| Output | 128 bytes per image for vectors, and about 50 for CSV |
+| Memory | The visibility rules, up to 100 MB per thread, and 20 to 60 bytes per image or product that was written since the oldest row files were built. Beyond 56 million such writes, the command makes several passes over the row files |
+| Store | One read of the row files, at 176 bytes per row, in each pass |
+
+Measured with 3.07 million images and a directory store, on 2 cores of an AMD EPYC virtual machine
+shared with other load: 2.4 to 3.8 s, 220 MB of memory and 527 MB of output, or about 900,000 images
+per core-second.

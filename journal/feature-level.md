@@ -86,3 +86,36 @@ stopped both replicas of a partition: 15% to 18% of searches failed.
 `feature_gate` found that log replicas diverged if a controller of 0.3.0 ran beside a replica of 0.2.0,
 which rejects a delta of the three new `PoolSizes` fields. An earlier run had passed. The planner now omits
 them at level 1. Every new message field of the manifest needs such a gate.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Feature level
+
+The feature level is a number in the manifest that decides what the log may contain. It is 0 for release 0.1.0,
+1 for 0.2.0, and so on up to 4 for 0.5.0. A new cluster starts at its release's level. After a full restart, a
+controller raises a lower level to 3 at once. It raises the level to 4 a few seconds after these nodes have all
+reported the new release:
+
+- every log replica, and every search node that holds a partition. Remove a dead one with
+  `kestrel node remove`;
+- every other node, unless the present log leader has had no heartbeat from it for 30 s.
+
+`kestrel status` shows each node's release, and `--json` the level.
+
+| | Before the level rises | Afterwards |
+|---|---|---|
+| API fields and endpoints that old nodes would misread, such as key rotation | Get 409 | Work |
+| Nodes of 0.4.0 | Work, in whatever order nodes are restarted. A new controller gives their builders no task, and starts no build for a tier that still has such a node. Cold builds, and so handoffs, wait for the level | Refused |
+| Commands of 0.4.0 | Work | Refused |
+| Nodes and commands of earlier releases | Refused | Refused |
+
+A refused node gets no records, changes nothing and answers nothing newer than it had. `kestrel status`
+shows it as `refused`, and its peers log `NAME is refused, because its release is below feature_level=N`.
+Install the new package and restart it.
+
+### Tests of the limits of earlier releases' data
+
+In the order of [docs/upgrading.md](../docs/upgrading.md): `VersionSparesAnImageThatWasUploadedAgainBeforeTheUpgrade`, `KeptProductsStayInMemory`,
+`TwoReplicasConfirmACopiedStaleEntry`, `LostRecordMatchesTheIndexOfAnEarlierRelease`, `LostChunkHoldsTheOnlyRestoredTime` and `test_upgraded_import.py`.

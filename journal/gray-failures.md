@@ -77,3 +77,31 @@ The medians are 1.3 and 1.4 times as long. With the default timeout of 90 s, the
 ## Tests
 
 `IsolationDetectorTest`, `SlowLeaderDetectorTest`, `UnreachableNodeTest`, `HttpDrainTest`, `PeerFileTest`, `tests/integration/test_peer_repair.py`, `tests/integration/test_drain.py` and `tests/faults/test_gray_failures.py`.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Failures
+
+| Failure | Response |
+|---|---|
+| The active controller is silent for 3 s | A standby takes over and continues every job |
+| A builder restarts, or is silent for 10 s | Its unfinished tasks are assigned again. Finished partitions are kept. A restart counts as a failure of those tasks |
+| A builder has a store error, and another one has none | Each task is assigned again once the error has lasted as long as the task had run, from 10 s to 30 minutes. Each such move doubles the task's timeout |
+| A node's disk, standard error output, segment loader or planning thread is blocked for 20 s | The node counts as silent |
+| A gateway reaches fewer partitions than another ready one, misses the log while another reaches it, or is repeatedly stalled for half of 2.5 s while another is not | It is isolated: within 2 s it fails `/readyz` and counts as not ready, but still answers. That ends 3 s after the cause, or when no better gateway remains |
+| The log leader stalls in that way, or needs 150 ms to reach a majority for 1 s | It resigns if a majority has been fast for 3 s. A leader whose link was slow from the start of its term stays, because leading may be the cause |
+| No ready gateway reaches a search node for 3 s | The node counts as silent, and is repaired like a dead one. If that holds for most of a tier, its nodes are only not ready |
+| A replica lacks the memory or disk space for its partition for 12 s | The partition is copied to a node that has room. If no node can hold a hot partition, a split or a handoff shrinks it |
+| A task fails | It is retried on the next builder after a delay that doubles up to 16 s |
+| A search node is silent for `controller.node_timeout_s` (90) | Its partitions are copied to other nodes that have room. When it returns, it is given a share again |
+| Every replica of a partition is silent for 3 s | A node that has room, and was not silent too, loads it at full speed. That node is not ready meanwhile. If all of them stopped before both the log leader and the controller started, as in a start of the cluster, this waits for `controller.node_timeout_s` |
+| A search node finishes none of its loads for 15 minutes | Those partitions are placed on other nodes |
+| An index file in the store is corrupt or missing | It is rebuilt from row files |
+| A row file is corrupt or missing | Its rows are read from the log. Bulk-imported rows are not in the log: they are recovered from the index file, with its precision: exact in the cold tier, 12 bits per axis in the hot tier, and 10 in files of 0.1.0. If that is damaged too, jobs that read them fail until either file is copied from a backup. Before an import commits, abort and repeat it |
+| The store is unavailable | Jobs wait. A new replica copies its files from another one, and verifies their checksums. It waits if no replica has cached them, or if `log.trim` has removed records that it must replay |
+
+The controller verifies every committed segment's files at 20 MB/s, with
+`controller.scrub_interval_s` between passes. It deletes objects under `builds/` that nothing has
+needed for `controller.gc_delay_s`, but keeps those that a lagging or dead log replica knows, or that the store's checkpoint needs. It deletes nothing new while the log cannot write to the store. Each cluster needs its own store.

@@ -77,3 +77,59 @@ a fixed mmap threshold, the first experiment gave 274 and 175 MB. In-place evict
 
 A split that leaves over 90% of the rows in one child is abandoned, and tried again at twice the
 size. Otherwise thousands of copies of one photo would be split forever.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Jobs
+
+The active controller starts these jobs by itself. Searches and writes continue during all of them,
+and without any controller.
+
+| Job | Starts when |
+|---|---|
+| Handoff | The oldest hot images are 5% older than `handoff.age_days` (every 7.5 days by default), the hot tier's headroom is in use, or `POST /v1/admin/handoff` asks |
+| Snapshot | A hot partition has received 50% to 100% of `hot.max_replay_rows` uploads since its snapshot, or the whole tier half the headroom while the capacity is near. Or an eighth of the snapshot's positions are handed off. Or a replica is out of memory and the snapshot has handed-off rows. Or the snapshot is 512 million positions old, or 16 million if it is empty |
+| Merge | A cold partition's later segments have more than an eighth of the first one's rows |
+| Rebuild | More than 20% (and 1,000) of a partition's stored rows are deleted or evicted, a stored file is corrupt, a cold segment is 512 million positions old, a file has the format of an earlier release, or `POST /v1/admin/rebuild` asks |
+| Split | A partition exceeds the partition limit. One whose vectors are nearly all identical is tried again when it has doubled |
+| Join | Sibling partitions together have had at most half of their peak rows, and half of the partition limit, for `controller.join_delay_s`. Siblings of over 2 million rows each also join if they fit in 75% of the limit, or all of them in 90%. Each tier runs one join at a time, and cancels one that keeps failing or lacks memory |
+
+A search costs less in a few large partitions, so each tier's partition limit is as high as these
+bounds allow, at the tier's measured bytes per row:
+
+| Bound | A partition takes at most |
+|---|---|
+| Repair | 13.5 GB, which a serving node downloads in seven minutes |
+| Memory | What the smallest node would have free if the largest machine were lost, but at least an eighth of that node (a sixteenth if cold), and at most half of the median one |
+| Cold disk | Two thirds of what the smallest disk would then have free, but at least a sixth of it, and at most a third of the median one |
+| Builders | What the largest builder can build in 85% of its memory: 480 B per cold row, and 330 B per hot row, or 200 B if 2/15 of its disk hold 256 B per row |
+| `partition.max_rows` | That many rows, and 60 million cold ones |
+
+A hot build that does not fit the builder's memory keeps only the 8-bit codes, and later the graph, in
+memory. Everything else is in scratch files under the data directory, which leave nothing behind after a
+crash. The task fails unless the disk has 240 B per row free, which includes the snapshot. If another process
+fills the disk during the build, the builder exits and the task is assigned again.
+
+A handoff too large for one build per partition moves the watermark in several steps. A hot
+partition with more identical vectors than a builder can hold is handed off, and stored as several cold
+segments.
+
+The ages in positions and the threshold of a merge are scaled by 0.5 to 1.5 for each
+partition, so that rewrites do not fall due together. A handoff waits for running cold rewrites,
+splits, repairs and one more rewrite. The other queued ones follow it.
+
+A job commits once its segments are loaded on every responsive replica. If only some replicas load
+them, it commits after 15 seconds plus 40 seconds per million rows, at most 15 minutes. Outside
+handoffs and imports, a machine swaps one large partition at a time.
+
+A job is blocked if all running replicas have lacked the memory or disk space for one of its segments
+for 12 seconds. Until it commits, the status lists `build_failing` with the nodes, the resource and the remedy.
+
+| Blocked job | Response |
+|---|---|
+| Handoff | It is cancelled, and starts again with half the range after the cold rewrites that are due |
+| Rewrite | It is cancelled, and starts again after a delay that doubles from 30 seconds to 15 minutes. A hot one also starts a handoff of an eighth of the hot tier, then of a quarter, then of half, and starts again after each |
+| Rewrite of a partition that no replica can hold | It commits, and the result is placed on nodes with room |
+| Import | It commits, which frees the partitions that it replaces. Answers are partial until the new ones are loaded. If its cold partitions would not fit then either, it waits for more nodes or `--abort` |

@@ -142,3 +142,19 @@ A new snapshot is still loaded beside the old one, or after one replica has unlo
 - Exceptions that do load: a new format, a requested rebuild, row indexes near 2^28, and reusable memory that the node needs back.
 
 It would also keep the differences from a build in the table above for good.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Eviction
+
+A hot node evicts handed-off rows at once, and deleted rows
+after 10 seconds, at most once per second per million rows. It uses a quarter of its cores at reduced priority.
+About a tenth of the freed memory returns to the system. The partition's later uploads reuse the rest,
+so the process does not shrink until the partition's next snapshot. A node that runs out of
+memory meanwhile gets that snapshot early.
+
+`evicted_position` in `/v1/status` is the watermark through which every responsive replica has freed
+its memory. The metrics `kestrel_node_hot_evicted_rows_total` and `kestrel_node_hot_evicted_bytes_total`
+count what each node has freed.

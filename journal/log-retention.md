@@ -140,3 +140,70 @@ With a concurrency hint of 1, Asio keeps a handler's own posts in a private queu
 returns. `run_and_wait` returns slightly earlier, so the empty task could overtake. A program that
 widens this window to 5 ms saw it in 200 of 200 tries, and in 0 of 200 with a hint of 2 (measured).
 The cache was right, and the test now waits for the reply itself.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### The log archive
+
+The leader copies the log to `log/chunks/` in the object store, `log.chunk_kb` at a time, and reads
+one chunk back every `log.scrub_interval_s`. It rewrites a damaged or missing chunk from its own
+log. The newest records are in tail objects until a chunk holds them. The leader's metrics
+`log_stored_position` and `log_checkpoint_position` show how far the store could be restored, and from where a restore would replay.
+
+With `log.trim = true`, a replica deletes records from its disk once it has itself read their chunk
+from the store and found it equal. Readers of those records are then served from the archive, which
+is their only copy. Each log snapshot then also ends a chunk, so stale and rejected writes, which have no
+record, are trimmed like any others.
+
+Every `log.scrub_interval_s`, each replica checks that the archive lists the records that its own
+log lacks. If one replica lacks records that the archive lacks too, any replica that holds them
+archives them at once. Two node metrics raise the alert `KestrelDataCorrupt`:
+
+| Metric | Meaning |
+|---|---|
+| `kestrel_node_log_log_missing_positions` | Positions that are neither in this replica's log nor in a listed chunk. The node's log names the first |
+| `kestrel_node_log_log_damaged_archive_chunks` | Chunks that a read or the scrubber found corrupt, not of this log or in conflict with another, and that this replica cannot rewrite |
+
+A node that needs such a record waits for it, so its partitions are reported as not covered, and
+`kestrel backup` fails. Running nodes that have applied it are unaffected: do not restart them. Copy
+the chunks back from a version of the bucket, or copy those under `log/chunks/` in a backup of this
+cluster that hold the positions, without any suffix from the dot on. If no copy exists, restore a backup or load the catalog into a new
+cluster.
+
+### Recover the log
+
+With three log replicas, one dead and a second restarted, recovery waits
+for the dead one: writes fail and searches are refused. With five replicas, that takes a third failure.
+
+Start the missing replica with its disk if you can. If you cannot, if a majority of the replicas
+have started with empty disks, or if the commit marker is unreadable or ahead of them all:
+
+```sh
+kestrel recover-log --config cluster.toml                       # only prints each replica's state, and the risk
+kestrel recover-log --config cluster.toml --accept-data-loss
+```
+
+The command says whether the reachable logs reach the commit marker. If they do, at most the last 2 s of writes are at risk, unless the store
+failed then. Otherwise it names the time from which writes are at risk. The reachable replicas must be a majority of the log nodes in `cluster.toml`, and not all empty.
+They adopt the most up-to-date of their logs. If their
+disks are intact, nothing is lost. If one was erased or rolled back, writes that only it and the
+unreachable replicas held are lost. A running node that applied such a write detects this and exits.
+In that case erase the data directories of the hot and cold nodes, and of the unreachable replicas
+before they return.
+
+The same command accepts an outdated copy of the store, also while
+the log is available.
+
+It also starts replicas that wait for old entries, which none of them holds or has
+trimmed. Those records are then read from the archive, or reported as missing.
+
+If an old entry is corrupt on every running replica, the leader passes it by itself once it has read its record and all
+earlier ones back from the archive. New replicas then begin after that entry, and rely on the archive for the rest. If the
+archive lacks the record, the status reports `corruption` with `log_unreadable_entry_index`, and no new replica can join.
+Start a replica that has the entry, or copy its chunk back. Otherwise run the command, which archives the readable records
+and gives up the corrupt ones. Readable records between two corrupt entries of one 1 MiB block are given up too.
+The leader keeps the segment file, and renames it to `INDEX.damaged` instead of trimming it.
+
+If every replica has lost its disk, the log does not start. Restore from the store.

@@ -160,3 +160,31 @@ partitions and tasks.
 
 A byte-level difference would be smaller still, but would make the stored log depend on protobuf
 serializing identically in every release.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Placement
+
+| Rule | Detail |
+|---|---|
+| Fit | A node gets a replica only if its real memory and disk size fit beside a reserve for the largest partition, of at most a sixteenth of its memory and a quarter of its disk. Repair may use half of the disk's reserve. A node that grows into the reserve gives one up, if another has room |
+| Zones | Replicas span as many zones as have room. Only an overfull node's replica leaves its zone for one that has another |
+| Balance | Bytes follow the nodes' memory. Once a machine uses a third of its cores, the measured searches also follow `node.threads`, and count more. A node with over 1.25 times its share gives replicas away, one at a time per 16 nodes. A replica is loaded on its new node before it leaves the old one |
+| Arrangement | Among equally loaded nodes, partitions with near centroids go together, which saves messages, and two nodes share few partitions, which spreads a failure |
+| Hot tier on every machine | A hot tier of over 10 million rows gets a replica on every machine if it and the cold partitions take at most 62% of each one's index memory, and keeps them up to 75% |
+| Extra replicas | A partition gains replicas while each gets over 500 searches per second and either twice the tier's mean or, on busy machines, a quarter (hot) or half (cold) of a node's mean load. If a node has 1.5 times its tier's mean searches and CPU time for 5 s, as with a viral product, 20 searches per second suffice, at twice the mean and a quarter of a node's load. They use only nodes that stay under 80% full, and remain for 30 minutes after the load ends |
+| Downloads | A node that answers over 50 searches per second downloads new replicas and rewritten segments at 32 MB/s. That includes repair. Segments that it should already serve, as after a restart, are not limited |
+
+### Search load
+
+These figures are **simulated** by `placement_benchmark --partitions P --machines M --load-exponent 8`,
+with Zipf-distributed searches whose last hit scores 0.85. They leave out the search for the best match, which doubled the messages at 3B images. Load is that of the busiest machine over
+the mean, before the controller moves or adds replicas. Ranges cover the benchmark's placements.
+
+| Partitions, machines | Messages per search | Load | Load after the worst loss |
+|---|---|---|---|
+| 6, 7 | 1.5 | 1.03 | 1.36 |
+| 49, 16 | 2.1 | 1.00 to 1.04 | 1.10 to 1.16 |
+| 151, 64 | 4.1 | 1.11 to 1.16 | 1.28 to 1.40 |

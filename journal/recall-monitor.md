@@ -113,3 +113,48 @@ however it is measured. What it lowers is the noise, so stored images have a lim
 then warned in three runs of three. Buyers' queries keep the limit of 1%, and showed 17% once the searches
 for originals had arrived. The command used 0.6% to 0.9% of the hot tier's threads and 1.2% to 1.4% of the
 cold tier's, idle load included. No corpus above 500,000 rows was measured.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Recall
+
+Recall depends on your encoder and catalog, so the cluster measures its own. One sample runs a search
+of one tier with the gateway's routing and `search.effort`, and then an exact search at the
+same log position. Its recall is the share of the 10 nearest products that the search found, ties
+included. The best match counts separately, because its loss lowers that share by only a tenth. A sample
+is dropped if either step is incomplete.
+
+```sh
+kestrel recall --config cluster.toml
+```
+
+This measures now, and prints each tier's recall and the share of answers that lack the best match,
+with their standard errors. It needs `tls/admin.key`,
+but no API key and no route to a gateway. It stops at errors of about 0.002 and 0.003, when it has
+used every recent query, or after `--timeout-s` (45). It fails if every sample of a tier is dropped.
+`--json` prints `{"hot": {"recall", "standard_error", "best_match_miss_rate",
+"best_match_miss_rate_standard_error", "is_best_match_miss_rate_high", "sample_count",
+"query_sample_count", "dropped_count"}, "cold": {...}}`, where the first four are null for an empty tier.
+The miss rate is high, and the command warns, if it is a standard error above 1% for queries, or above
+0.2% for stored images.
+
+The console, `/v1/status` and the metrics show the same measurement, repeated in
+the background: about the last 1,000 samples, none older than 6 hours.
+
+- **Queries.** Each gateway keeps up to 1,000 random searches of the last hour, with their buyers and
+  filters, in memory only. No endpoint, heartbeat or log holds them. A sample uses a `limit` of 10 and
+  no `max_per_merchant`.
+- **Stored images** stand in while there are fewer than 20 samples of queries. Such a query is a random
+  image, displaced by noise, that excludes its own product and sees every merchant. The best match is checked
+  with a second query, near the nearest photo of another product. For a repost that is the original, so
+  originals are checked in proportion to their copies. Neither query can show the effect of filters,
+  or of photos unlike the catalog's.
+- **Cost.** Samples run on idle capacity, paced by the CPU time that they
+  use. All gateways together take `recall.cpu_percent` (0.5) of a tier's `node.threads`, or
+  `--cpu-percent` (1.5) while the command runs. An exact search's cost grows with the tier, so on billions of
+  images raise `--timeout-s` or `--cpu-percent` to get a few hundred samples.
+- **Limit.** The exact search uses the stored vectors, so it does not see misses that their rounding causes.
+
+If recall is low, raise `search.effort` on the gateways and measure again.

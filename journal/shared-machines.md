@@ -69,3 +69,48 @@ machine, at a load average of about 95. 6M images, half of the searches with `ti
 Hot searches have the tighter limit and cold answers may be partial, so cold yields. Dividing the cores
 would idle half of them whenever one tier is busier. Niceness does not protect caches or memory
 bandwidth, and has no effect between cgroups or autogroups.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### Machines with several nodes
+
+A hot node needs memory and a cold node mostly disk, so one of each fills a machine best. Nodes share
+a machine if their addresses have the same host. They need no settings.
+
+| Resource | Division |
+|---|---|
+| Memory | The machine's search nodes share one pool. The controller places partitions in it by their real size, and limits the hot node to what the cold partitions leave |
+| Memory of other roles | Left out of the pool: an eighth of the machine for a log replica (at most 4 GB), an eighth for gateways, a quarter for builders and 1/64 for a controller (at most 256 MB). The `node.memory_mb` of gateways and of builders defaults to a quarter of the machine; restart them after adding the first search node to it |
+| `node.memory_mb` | A node that sets it has that much to itself, outside the pool. Set it if each node has its own cgroup limit, or if one machine has several host names |
+| Disk | Cold segments come first. A hot node keeps its snapshots for restarts only while twice the largest index file of the disk's tiers stays free, and otherwise loads them straight from the object store |
+| Cores | Every node may use all of them. The cold node runs at niceness 10 and pauses while all cores are busy, so hot searches go first |
+| Failures | Two replicas of a partition never have the same `machine` |
+
+### Other machines
+
+These figures are **simulated**: `planner_test --gtest_filter='Shapes*'` runs the controller's planner
+on nodes with the sizes above that download at 200 MB/s per machine. It imports the images, a quarter
+of them hot, and destroys a machine during one day's handoff. Repair includes the 90 s timeout.
+Nodes that answer searches download at 32 MB/s each, which extends it to about 4, 6 and 4 minutes
+(extrapolated).
+
+| Images | Machines | Partitions | Fullest machine after the loss: index memory, cold disk | Hot capacity, before and after | Repair |
+|---|---|---|---|---|---|
+| 300M | 8 of 32 GiB and 24 GB with gateways, and builders of 32 GiB | 1, on every machine / 13 | 13.5 of 26.8 GB, 15 GB | 412M, 360M | 110 s, 12 GB |
+| 3B | 16 of 32 GiB and 1 TB, for all roles | 49 / 192 | 26.8 of 30.6 GB, 70 GB | 880M, 880M | 127 s, 73 GB |
+| 3B | 64 of 8 GiB and 24 GB, and builders of 32 GiB | 117 / 166 | 6.6 of 7.6 GB, 18 GB | 942M, 926M | 105 s, 19 GB |
+
+### What saturates first
+
+1. **Memory** sets the machine count, and the hot tier takes 60% of it at 3B images.
+2. **Reads of every partition.** A count, a lookup of an absent image and a search limited to small
+   merchants contact every partition, so their cost grows linearly with the corpus.
+3. **Builds.** Building both tiers of 3B images took 26 core-hours and 2.5 TB of store traffic, with the
+   downloads of both replicas (measured). Jobs lists when
+   a partition is rewritten, and Background work has the measured costs.
+4. **The object store's bandwidth** after a failure. Many machines repair at once, and each downloads
+   from the store. So does a restarted hot node whose disk had no room for its snapshots.
+
+Every node applies every write, so the upload rate does not scale with machines.

@@ -52,3 +52,72 @@ local clusters on 2 shared cores, load average about 10): every request failed f
 all started with the outage, finished within 7 s of its end. The slowest of 294 upload-and-search pairs
 during the outage took 113 ms. Slow name lookups were not injected; the connect timeout, which includes
 them, rose from 5 to 20 s.
+
+## Details that the manual omits
+
+The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+
+### S3
+
+| Subject | Configuration | Option of `backup` and `restore` |
+|---|---|---|
+| Path-style URL | `https://HOST[:PORT]/BUCKET[/PREFIX]` | |
+| Virtual-host URL | `https://BUCKET.HOST[/PREFIX]`. With a prefix and outside `amazonaws.com`, also set `store.virtual_host` | `--virtual-host` |
+| Region | `store.region` | `--region` |
+| Credentials | `store.credentials_file` holds `ACCESS_KEY:SECRET_KEY[:SESSION_TOKEN]`. Without it: `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and `AWS_SESSION_TOKEN` | `--credentials-file` |
+| Trusted authorities | `store.ca_file`, else `AWS_CA_BUNDLE`, else the system's bundle | `--ca-file` |
+
+A secret key may contain colons: the text after the last one is a session token only if it has 100
+characters or more. The credentials file is read for each request and the authorities for each
+connection, so replacing either needs no restart. Kestrel does not query an instance metadata service.
+Each upload carries an MD5 and a SHA-256 checksum, so buckets with Object Lock accept it. Requests
+use HTTP/1.1, and are signed with the server's time once it has refused the local one.
+
+The log replaces and deletes small objects every few seconds. In a bucket with versioning, let a rule expire noncurrent versions and delete markers under `log/`.
+No rule may expire current objects.
+
+### Throttling and outages
+
+Statuses 408, 409, 429 and 5xx (except 501 and 507), connection errors and 20 s stalls are transient.
+Any other error, such as a wrong key, bucket, region or certificate, fails at once with its cause.
+
+| Caller | After a transient error |
+|---|---|
+| Commands and builders | Retry each request for 30 minutes, with delays of up to 10 s or the server's `Retry-After`, and log their progress. A multipart upload whose completion fails for a minute starts again |
+| Other nodes | Make three attempts, then repeat the work later. A download that has begun retries each part for a minute |
+
+Commands also wait 30 minutes for a directory store that is absent or has no marker.
+
+Searches and writes do not wait for the store, but a restart of the whole log does.
+Status shows each node's
+store error.
+
+### Ownership
+
+`kestrel bootstrap`, `restore` and `backup` each claim their location by creating the object `log/owner`.
+They refuse a location that has another owner, holds a backup or objects under `log/` or `builds/`,
+or lies under those prefixes of another store. Only one of two commands that claim a location together
+succeeds.
+
+Claims use conditional writes. Each process first tests whether the server honors them. If it does not, a command stores its claim
+as `KEY.proposal-*`, lists the other proposals, and writes `KEY` only if they agree. That needs a server whose reads and listings
+show every finished write. If two interrupted commands have left different proposals, the next one fails and names the objects to delete.
+
+Nodes and commands compare the marker with `cluster_id` before each write and delete, and within a
+second before each read. With a foreign, missing or unreadable marker, the store counts as
+unavailable and stays unchanged. That is the case after a wrong `store.url` or a failed mount.
+
+To move a store, stop every node and command, copy all of it, `log/` included, change `store.url` on
+every machine, and start the nodes. A copy that was made while they ran lacks their later objects, and
+the log refuses it until you accept that.
+
+Before a build or an import commits its files, the log's leader lists them in its own store, so listings must show every finished write.
+If one machine has written them to a copy, the build runs again, and the import fails and commits nothing.
+While the leader's store is unreachable or outdated, builds wait. An outdated store also stops garbage collection, and
+`import`, `export` and `backup` refuse it.
+
+Status reports `corruption` while the store lacks a file that the manifest names, and the missing segments are rebuilt where
+possible. Until then, garbage collection keeps all earlier builds, which may hold the only copy of imported images.
+
+If the markers were deleted, and you are sure that
+the store is this cluster's, write the `cluster_id` to the object `log/created`.
