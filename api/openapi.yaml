@@ -3,8 +3,22 @@ info:
   title: Kestrel photo search
   version: "1"
   description: >-
-    The schemas of the HTTP API. docs/api.md describes its behavior and limits. Every response has
-    the header X-Request-Id, which repeats that of the request or is generated.
+    Every operation and field of the HTTP API. docs/api.md has its conventions, errors and limits,
+    and docs/concepts.md defines the terms.
+
+
+    Every response has the header X-Request-Id. It repeats that of the request if that has 1 to 128
+    printable ASCII characters, and is generated otherwise. It is no part of an idempotent write.
+    A missing Host in HTTP/1.1, a repeated Host, Authorization or Idempotency-Key, and Content-Range
+    in a PUT get 400. A gateway does not start a request whose client has disconnected, or has shut
+    down its sending side for 100 ms. It sends a TCP keepalive probe on an idle connection every 30 s.
+
+
+    No resource has an entity tag or a modification date. Conditions on dates are ignored, and a
+    request with a false condition changes nothing. If-Match with tags gets 412, and so does
+    `If-Match: *` unless a GET of the path would succeed. If such a GET would succeed,
+    `If-None-Match: *` gets 304 in a GET and 412 otherwise, as it does in the DELETE of a key. Rules
+    cannot be created conditionally, so it gets 400 in the PUT for a merchant without any.
 security: [{bearerKey: []}]
 
 x-error-responses: &errors
@@ -82,6 +96,9 @@ paths:
       <<: *write
       operationId: change_product_attributes
       summary: Set and unset attributes of the images that products have now
+      description: >-
+        The images keep their tier and `uploaded_at`. An undeclared name, a wrong type, or a name in
+        both `set` and `unset` gets 400. A request may mix changes with and without a version.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ProductAttributeChanges"}}}
@@ -91,13 +108,20 @@ paths:
       <<: *write
       operationId: replace_product_images
       summary: Atomically replace all of a product's images
-      description: The image IDs must be distinct. An empty list deletes the product's images.
+      description: >-
+        The image IDs must be distinct. An empty list deletes the product's images. The old images
+        are deleted even if they have another merchant or come from a later import. An image of
+        another product moves to this one. The product stays listed or delisted. The write is paced
+        and limited like an upload.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ProductImages"}}}
     get:
       operationId: list_product_images
       summary: List a product's images by ascending ID
+      description: >-
+        The images have no vectors or attributes, and an unknown product has no images. Each page
+        has its own log position, so pass `limit=1000` to read a whole set while it may be replaced.
       <<: *list
   /v1/merchants/delete:
     post:
@@ -105,8 +129,10 @@ paths:
       operationId: delete_merchants
       summary: Delete every image of these merchants
       description: >-
-        With versions, it spares the images that a higher version has saved. It can then take several
-        requests: send it again after a 503.
+        With versions, it spares the images that a higher version has saved. It can then take
+        several requests, so send it again after a 503. A retry continues where the last attempt
+        stopped, through any gateway and with or without its Idempotency-Key. After an hour it
+        starts again with the remaining images.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MerchantIds"}}}
@@ -115,7 +141,9 @@ paths:
       <<: *write
       operationId: change_visibility
       summary: Change visibility rules
-      description: A request names at most 250,000 regions in total.
+      description: >-
+        A request names at most 250,000 regions in total. A change that contradicts itself, such as
+        approving and revoking one buyer, gets 400.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/VisibilityChanges"}}}
@@ -125,12 +153,16 @@ paths:
       <<: *write
       operationId: replace_visibility
       summary: Replace all of a merchant's rules
+      description: The body may repeat the path's ID as `merchant_id`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
     get:
       operationId: get_visibility
       summary: Get a merchant's rules
+      description: >-
+        An unknown merchant gets 404. Long lists are sent in chunks, all from one state of the
+        rules.
       tags: [read]
       parameters: [{$ref: "#/components/parameters/MinLogPosition"}]
       responses:
@@ -163,6 +195,7 @@ paths:
     get:
       operationId: list_images
       summary: List a merchant's images by ascending ID
+      description: The images have no vectors or attributes. Each page has its own log position.
       <<: *list
   /v1/images/{id}:
     get:
@@ -203,6 +236,11 @@ paths:
     post:
       operationId: request_handoff
       summary: Move images from the hot tier to the cold tier
+      description: >-
+        The position or time must not be in the future. A position inside the replacement of a
+        product's images moves the whole replacement, and the reply has the resulting
+        `up_to_position`. The handoff is complete when the status's `watermark` reaches that
+        position or, for a time, when its `pending_builds` is 0.
       tags: [admin]
       requestBody:
         required: true
@@ -212,6 +250,9 @@ paths:
     post:
       operationId: request_rebuild
       summary: Rewrite every partition without its deleted rows
+      description: >-
+        The reply follows once the status counts it in `pending_builds`. It is complete when that is
+        0.
       tags: [admin]
       requestBody: &empty_body
         content: {application/json: {schema: {type: object, additionalProperties: false}}}
@@ -229,6 +270,10 @@ paths:
     post:
       operationId: declare_attribute
       summary: Declare an attribute of products or merchants
+      description: >-
+        A declaration is permanent, and holds on every gateway once it has replied. Repeating it
+        gets 201, and another with the same name gets 409. The declarations and tags that an import
+        has added remain if it fails or is aborted.
       tags: [admin]
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody:
@@ -274,6 +319,7 @@ paths:
     post:
       operationId: create_key
       summary: Create an API key
+      description: Only the secret's hash is stored. An existing name gets 409.
       tags: [admin]
       requestBody:
         required: true
@@ -287,6 +333,7 @@ paths:
     delete:
       operationId: delete_key
       summary: Revoke an API key
+      description: Revokes all of its secrets. The last key with the admin scope gets 409.
       tags: [admin]
       parameters: &key_name
         - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/KeyName"}}
@@ -295,6 +342,7 @@ paths:
     post:
       operationId: rotate_key
       summary: Add a secret to an API key, which keeps its idempotency keys
+      description: A key that already has 10 secrets gets 409.
       tags: [admin]
       parameters: *key_name
       requestBody: *empty_body
@@ -316,6 +364,7 @@ paths:
     post:
       operationId: retire_secrets
       summary: Revoke all secrets of an API key but one
+      description: A secret ID that the key does not have gets 409.
       tags: [admin]
       parameters: *key_name
       requestBody:
@@ -338,6 +387,9 @@ paths:
     get:
       operationId: get_readiness
       summary: Check that a load balancer should use the gateway
+      description: >-
+        Gives 503 with the code `draining` during a drain. After a start, it waits up to 1 s for the
+        connections to search nodes. A gateway opens its port once it is ready, or after about 2 s.
       security: []
       responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
   /metrics:
@@ -370,9 +422,12 @@ components:
       name: Idempotency-Key
       in: header
       description: >-
-        Repeated within 24 hours with the same API key, it returns the first successful reply and
-        changes nothing. With another body it gets 409, as it does if a revoked API key saved the
-        same write with it, unless that has versions or is a listing change without an effect.
+        Repeated within 24 hours with the same API key, it returns the first successful reply, with
+        its `stale_ids`, and changes nothing. With another path or body it gets 409, as it does if a
+        revoked API key saved the same write with it, unless that has versions or is a listing
+        change without an effect. Whitespace, the order of fields and the notation of numbers do not
+        make a body different. Another API key's use of the same value is another write, but all
+        secrets of a rotated key count as one key.
       schema: {type: string, minLength: 1, maxLength: 255}
   requestBodies:
     ProductIds:
@@ -397,18 +452,31 @@ components:
     IdString:
       type: string
       pattern: "^(0|[1-9][0-9]*)$"
-      description: An unsigned 64-bit integer without a leading zero.
+      description: >-
+        An unsigned 64-bit integer without a leading zero, so that "00123" and "123" cannot name one
+        item.
     Id:
       oneOf: [{$ref: "#/components/schemas/IdString"}, *uint64]
     WriteIds: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
     CategoryId: {type: integer, minimum: 0, maximum: 65535}
     FilterIds: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
     BuyerIds: {type: array, maxItems: 1000000, items: {$ref: "#/components/schemas/Id"}}
-    Region: {type: string, minLength: 1, maxLength: 32, pattern: "^[!-~]([ -~]*[!-~])?$"}
+    Region:
+      type: string
+      minLength: 1
+      maxLength: 32
+      pattern: "^[!-~]([ -~]*[!-~])?$"
+      description: A label without a hierarchy. It is case-insensitive, and returned in upper case.
     Regions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Region"}}
     Time: {type: string, format: date-time}
     Timeout: {type: integer, minimum: 1, maximum: 60000}
-    Score: {type: number, minimum: -1, maximum: 1}
+    Score:
+      type: number
+      minimum: -1
+      maximum: 1
+      description: >-
+        The cosine similarity with the stored vector, which is within 0.0001 of that with the
+        uploaded one.
     Vector:
       {type: array, minItems: 64, maxItems: 64, items: {type: number}, examples: [&vector [
         1,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,
@@ -428,6 +496,7 @@ components:
       type: array
       maxItems: 1000
       items: {type: string, minLength: 1, maxLength: 32, description: At most 32 bytes of UTF-8.}
+      description: A set of strings, which are compared byte for byte and returned sorted.
     AttributeValues:
       description: By declared name. An empty set of tags is unset.
       type: object
@@ -443,7 +512,9 @@ components:
       additionalProperties: false
       required: [name, type]
       properties:
-        name: {$ref: "#/components/schemas/AttributeName"}
+        name:
+          $ref: "#/components/schemas/AttributeName"
+          description: Unique across both targets, and not the name of a field of import files.
         type: {type: string, enum: [integer, boolean, tags]}
         target: {type: string, enum: [product, merchant], default: product}
     Declarations:
@@ -498,7 +569,11 @@ components:
         merchant_id: {$ref: "#/components/schemas/Decimal"}
         attributes: {$ref: "#/components/schemas/AttributeValues"}
     Filter:
-      description: Conditions that must all hold, by `NAME` or `merchant.NAME`.
+      description: >-
+        Conditions that must all hold at `as_of_position`, by `NAME` or `merchant.NAME`. An
+        undeclared name gets 400. `in: []` and `any: []` match nothing. `{}`, `all: []` and `none:
+        []` match everything. Otherwise an unset value satisfies only `none`. A product is
+        represented by its best matching image.
       type: object
       additionalProperties:
         description: Integers take `eq` to `in`, booleans `eq`, and tags `any`, `all` and `none`.
@@ -530,30 +605,85 @@ components:
       anyOf: [{properties: {tiers: {enum: [hot, all]}}}, {required: [match_score]}]
       properties:
         vector: {$ref: "#/components/schemas/Vector"}
-        image_id: {$ref: "#/components/schemas/Id"}
-        buyer: {$ref: "#/components/schemas/Buyer"}
-        limit: {type: integer, minimum: 1, maximum: 100, default: 10}
-        group_by: {type: string, enum: [product, none], default: product}
-        tiers: {type: string, enum: [hot, all, auto], default: all}
+        image_id:
+          $ref: "#/components/schemas/Id"
+          description: >-
+            Searches with the vector of this stored image, or gets 404 unless the buyer may see it.
+            The lookup has its own log position, with the same bound of 4 s. It gets 503
+            `incomplete_coverage` if the image is not found and a partition did not answer.
+        buyer:
+          $ref: "#/components/schemas/Buyer"
+          description: The buyer whose visibility applies.
+        limit:
+          type: integer
+          minimum: 1
+          maximum: 100
+          default: 10
+          description: The number of hits. Among equal scores, the newest upload ranks first.
+        group_by:
+          type: string
+          enum: [product, none]
+          default: product
+          description: Whether to return only the best image of each product.
+        tiers:
+          type: string
+          enum: [hot, all, auto]
+          default: all
+          description: >-
+            With `auto`, the cold tier is searched only if no hot hit reaches `match_score`.
         match_score:
           $ref: "#/components/schemas/Score"
           description: Required if `tiers` is `auto`.
-        merchant_ids: {$ref: "#/components/schemas/FilterIds"}
-        category_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/CategoryId"}}
+        merchant_ids:
+          $ref: "#/components/schemas/FilterIds"
+          description: Only images of these merchants. An empty list matches nothing.
+        category_ids:
+          type: array
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/CategoryId"}
+          description: Only images of these categories. An empty list matches nothing.
         exclude_merchant_ids: {$ref: "#/components/schemas/FilterIds"}
         filter: {$ref: "#/components/schemas/Filter"}
-        max_per_merchant: {type: integer, minimum: 1, maximum: 100}
+        max_per_merchant:
+          type: integer
+          minimum: 1
+          maximum: 100
+          description: >-
+            At most this many hits of one merchant; the next nearest products fill the result. A
+            product whose best image is over its merchant's cap may appear with another merchant's
+            image. With a `limit` near the number of large merchants, the search may have to score
+            every image and can end partial, so raise `timeout_ms`.
         exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
         exclude_source_product:
           {type: boolean, default: false, description: Omits the product of `image_id`. True requires it.}
-        uploaded_after: {$ref: "#/components/schemas/Time"}
-        uploaded_before: {$ref: "#/components/schemas/Time"}
-        min_score: {$ref: "#/components/schemas/Score"}
-        min_log_position: {$ref: "#/components/schemas/Uint64"}
-        timeout_ms: {$ref: "#/components/schemas/Timeout"}
+        uploaded_after:
+          $ref: "#/components/schemas/Time"
+          description: An exclusive bound on `uploaded_at`.
+        uploaded_before:
+          $ref: "#/components/schemas/Time"
+          description: An exclusive bound on `uploaded_at`.
+        min_score:
+          $ref: "#/components/schemas/Score"
+          description: An inclusive bound on `score`.
+        min_log_position:
+          $ref: "#/components/schemas/Uint64"
+          description: >-
+            Waits until this write is applied, or gets 503 `position_not_reached` at the timeout.
+        timeout_ms:
+          $ref: "#/components/schemas/Timeout"
+          description: >-
+            The reply leaves before this time, by default 400. The cold tier is cut off at 75% of
+            it. A gateway waits at most 3 s for a silent node, whatever this value is.
         model: {$ref: "#/components/schemas/Model"}
-        profile: {type: boolean, default: false, description: True needs the read scope too.}
-        allow_partial: {type: boolean, default: true}
+        profile:
+          type: boolean
+          default: false
+          description: >-
+            Adds the requests to search nodes. True needs the read scope too, or gets 403.
+        allow_partial:
+          type: boolean
+          default: true
+          description: If false, an incomplete answer is 503 `incomplete_coverage`.
         accuracy:
           type: string
           enum: [calibrated, exact_first_hit, exact]
@@ -566,10 +696,16 @@ components:
       required: [hits, partial, coverage, stats]
       properties:
         hits: {type: array, items: {$ref: "#/components/schemas/Hit"}}
-        partial: {type: boolean}
+        partial:
+          type: boolean
+          description: Whether a requested range is not `covered`.
         coverage: {$ref: "#/components/schemas/Coverage"}
         stats: {$ref: "#/components/schemas/SearchStatistics"}
-        profile: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
+        profile:
+          type: array
+          items: {$ref: "#/components/schemas/Attempt"}
+          description: >-
+            The requests to search nodes in the order of sending, without the lookup of `image_id`.
     Attempt:
       type: object
       additionalProperties: false
@@ -601,10 +737,26 @@ components:
       additionalProperties: false
       required: [full, watermark, as_of_position, ranges]
       properties:
-        full: {type: boolean}
-        watermark: {$ref: "#/components/schemas/Decimal"}
-        as_of_position: {$ref: "#/components/schemas/Decimal"}
-        ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
+        full:
+          type: boolean
+          description: Whether every range is `covered`.
+        watermark:
+          $ref: "#/components/schemas/Decimal"
+          description: The highest position for which the cold tier answers.
+        as_of_position:
+          $ref: "#/components/schemas/Decimal"
+          description: >-
+            The answer is the state at this position, which includes every write acknowledged more
+            than 4 s before the request.
+        ranges:
+          type: array
+          items: {$ref: "#/components/schemas/Range"}
+          description: >-
+            They are inclusive, and together span 1 to `as_of_position`. An empty range is left out,
+            so there is no cold one while `watermark` is 0. A tier has several during a first
+            import, and while appended images are newer than the oldest hot one. The times of two
+            ranges overlap only where imported images are newer than an upload. A range that the
+            filters exclude is `covered`.
     Range:
       type: object
       additionalProperties: false
@@ -619,6 +771,9 @@ components:
         reason: {enum: [timeout, unavailable, overloaded, lagging, not_loaded, corrupt,
           import_pending, work_limit]}
     SearchStatistics:
+      description: >-
+        The counts and the proof depend on hidden images, so they are 0 and false for a key without
+        the read scope.
       type: object
       additionalProperties: false
       required: [partitions_searched, nodes_queried, attempts, extra_attempts, page_reads,
@@ -626,13 +781,19 @@ components:
       properties:
         partitions_searched: {type: integer}
         nodes_queried: {type: integer}
-        attempts: {type: integer}
-        extra_attempts: {type: integer}
+        attempts:
+          type: integer
+          description: Requests to search nodes.
+        extra_attempts:
+          type: integer
+          description: The hedges and retries among the attempts.
         page_reads: {type: integer}
         distances: {type: integer}
         is_first_hit_exact:
           type: boolean
-          description: Whether the first hit is proved. Gateways of release 0.4.0 omit it.
+          description: >-
+            Whether the answer is complete and its first hit, or the lack of one, is proved. That
+            can happen at any `accuracy`. Gateways of release 0.4.0 omit it.
         took_ms: {type: number}
     Upload:
       type: object
@@ -668,8 +829,11 @@ components:
           type: boolean
           default: false
           description: >-
-            An image whose product, merchant, category and vector are unchanged keeps its tier and
-            `uploaded_at`, and gets the new attributes. The write then needs the search nodes.
+            An image whose product, merchant, category and vector are unchanged at the write's
+            position keeps its tier, `uploaded_at` and `log_position`, and gets the new attributes.
+            Vectors are compared after normalization, as float16. The gateway first looks up each
+            image. If a partition that may hold one does not answer, the write gets 503
+            `incomplete_coverage` and changes nothing.
         version: {$ref: "#/components/schemas/Version"}
     ProductImage:
       type: object
@@ -685,7 +849,7 @@ components:
       required: [image_ids]
       properties:
         image_ids: {$ref: "#/components/schemas/WriteIds"}
-        versions: {$ref: "#/components/schemas/Versions"}
+        versions: {$ref: "#/components/schemas/DeletionVersions"}
     ProductIds:
       type: object
       additionalProperties: false
@@ -699,7 +863,7 @@ components:
       required: [merchant_ids]
       properties:
         merchant_ids: {$ref: "#/components/schemas/WriteIds"}
-        versions: {$ref: "#/components/schemas/Versions"}
+        versions: {$ref: "#/components/schemas/DeletionVersions"}
     ErasureRequest:
       description: Names at least one ID.
       type: object
@@ -733,6 +897,25 @@ components:
       minItems: 1
       maxItems: 1000
       items: {$ref: "#/components/schemas/Version"}
+    DeletionVersions:
+      $ref: "#/components/schemas/Versions"
+      description: |
+        The deletion of an image or merchant spares the images that a higher version has saved. An
+        image whose last upload had no version is deleted, with the exceptions below.
+
+        The log does not list the images of a version that was imported, is from before release
+        0.4.0, or is very old (see docs/capacity.md). Every deletion of a merchant below the highest
+        such version counts as late. The deletion of an image then first reads its product, or gets
+        503 `incomplete_coverage`. An unlisted version spares all images that its product had at the
+        latest of these times that has occurred, even those uploaded without a version:
+
+        - For a version of a bulk import: before every upload, so it spares only imported images.
+        - For one of `import --as-uploads`, or imported without images: that import.
+        - For one that was imported or unlisted before the upgrade to release 0.5.0: that upgrade.
+        - For a very old one: the latest PUT that the log no longer lists.
+
+        Until its version expires, a PUT also spares an image that was uploaded again without a
+        version before the upgrade to release 0.5.0.
     VisibilityChanges:
       type: object
       additionalProperties: false
@@ -778,11 +961,17 @@ components:
       additionalProperties: false
       required: [log_position]
       properties:
-        log_position: {$ref: "#/components/schemas/Decimal"}
+        log_position:
+          $ref: "#/components/schemas/Decimal"
+          description: >-
+            The position of the write's last item. Stale items take no position. If all are stale,
+            it is the log's current position, which includes the newer writes.
         stale_ids:
-          description: Only after a write with versions. The items that changed nothing, in order.
           type: array
           items: {$ref: "#/components/schemas/Decimal"}
+          description: >-
+            Only after a write with versions. The items that changed nothing, in order. They include
+            the images that a late deletion of images spared.
     Image:
       type: object
       additionalProperties: false
@@ -798,7 +987,9 @@ components:
         listed: {type: boolean}
         log_position: {$ref: "#/components/schemas/Decimal"}
         attributes: *image_attributes
-        vector: {$ref: "#/components/schemas/Vector"}
+        vector:
+          $ref: "#/components/schemas/Vector"
+          description: Has the precision of the index. Absent in lists of images.
     ImagePage:
       type: object
       additionalProperties: false
@@ -865,8 +1056,12 @@ components:
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         commit_position: {$ref: "#/components/schemas/Decimal"}
         watermark: {$ref: "#/components/schemas/Decimal"}
-        first_position: {$ref: "#/components/schemas/Decimal"}
-        evicted_position: {$ref: "#/components/schemas/Decimal"}
+        first_position:
+          $ref: "#/components/schemas/Decimal"
+          description: No image has a lower position. The lower ones are reserved for imports.
+        evicted_position:
+          $ref: "#/components/schemas/Decimal"
+          description: The watermark through which the hot tier has freed its memory.
         log_leader: {type: string}
         controller: {type: string}
         pending_builds: {type: integer}
@@ -883,7 +1078,9 @@ components:
             oldest_requested_at: {type: string, format: date-time}
         builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
-        gateway: {$ref: "#/components/schemas/Gateway"}
+        gateway:
+          $ref: "#/components/schemas/Gateway"
+          description: The gateway that answered.
     Problem:
       type: object
       additionalProperties: false

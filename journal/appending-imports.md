@@ -83,3 +83,10 @@ stages no version for such a product, so until then the feed can still repair it
 
 A hot partition of more identical uploads than a builder holds blocked the import, which blocked the handoff that would shrink it. If a split fails too, the
 builder now leaves the uploads out, and the hot nodes replay them from the log.
+
+## Further rules for versions
+
+- A replacement with a version equal to the files' also loses the images that the files lack, if they have a higher version of another product that no client
+  has sent: the images may have moved there. An upload without a version stays.
+- An import fails on a client's `PUT` of an image that the files delete or move, and on a row that is older than a deletion in an earlier import's versions.
+- `--as-uploads` stores a snapshot version before its first row, because it has no commit.

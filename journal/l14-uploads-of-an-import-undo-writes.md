@@ -55,3 +55,16 @@ An image that `--overwrite` restored with the same owner stays; the next plain r
 Tests: `test_image_that_moves_to_a_deleted_owner_is_deleted`,
 `ImportedWriteTest.DeletionIsRejectedIfAnUncheckedWriteNamesItsImage`. Cost: one log position per such row, and 8
 bytes per row in the command.
+
+## The complete rules
+
+The manual gives the common cases. These complete them:
+
+- The log cannot tell the `--as-uploads` of a release before 0.4.0 from a client's uploads, so their rows are skipped too.
+- If a row is skipped for its product or merchant, an earlier import's image with that ID is deleted, unless `--overwrite` restored it with the same product and merchant.
+- A row that the same input saved within 24 hours is sent again if another import has replaced it, or `--overwrite` must restore it.
+- The deletion of an image or merchant spares the rows of a product with a higher version. A `PUT` whose version is not above the files' spares the rows of other products.
+- The command refuses the `listing` version of a product that only an earlier import delists, and the `images` version of a product that another import uploaded.
+  After a bulk import, that is any product. With `--overwrite`, versions are not compared with earlier ones of their type, which stay stored.
+- Any rule, mode, delisting or version is refused while the bulk import is in progress. An export without images applies like `--as-uploads`.
+- Each process reads all files three times, and the log once per 40 million rows.

@@ -61,3 +61,14 @@ builds, or under 4 minutes on 8 cores if disk and store keep up. That size was n
 
 `--synthetic 0:47000000 --hot-partitions 62 --cold-partitions 188` has the largest tasks and files
 that any import has. It peaked at 2.96 GB, used no scratch disk, and took 105 s and 225 core-seconds.
+
+## Resuming, and limits of the result
+
+A resumed command repeats only unfinished tasks. If a file has another modification time, it also repeats the first pass, and discards the
+import if a row differs. The sort keys of an unfinished import stay in the store until it is resumed, replaced or aborted.
+
+Rows take the last reserved positions, in the order of upload time and ID. A time after the import's start becomes that start. The default partition
+counts leave partitions 80% full. A hot partition that no builder can hold is split at once, and if it has too many identical vectors for that, the oldest go to the cold tier.
+
+The build target `write_import_files` writes the synthetic corpus as files for such measurements. With `--shard-index` and `--shard-count`, each
+machine stores only the share that its shard reads.

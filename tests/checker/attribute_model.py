@@ -1,4 +1,4 @@
-"""The documented meaning of attribute values, changes and filters (docs/attributes.md)."""
+"""The meaning of attribute values, changes and filters (docs/writes.md and docs/search.md)."""
 
 import operator
 from collections.abc import Callable, Mapping

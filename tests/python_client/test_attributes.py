@@ -13,11 +13,13 @@ from tests.python_client.test_operations import VECTORS, create_client
 def test_manual_example_and_every_operation(cluster, capsys):
     client = create_client(cluster)
     client.replace_rules(3, Rules("public"))
-    manual = (REPOSITORY_ROOT / "docs/attributes.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/python-client.md").read_text()
     names = {"client": client, "vectors": VECTORS[:1], "AttributeChange": AttributeChange}
-    exec(re.search(r"```python\n(.*?)```", manual, re.DOTALL)[1], names | {"Buyer": Buyer})
+    exec(re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[1], names | {"Buyer": Buyer})
     assert capsys.readouterr().out == "{'price_cents': 990}\n"
 
+    client.declare_attribute("ship_from", "tags", "merchant")
+    client.change_merchant_attributes([AttributeChange(3, set={"ship_from": ["TR"]})])
     client.declare_attribute("in_stock", "boolean")
     client.declare_attribute("colors", "tags")
     assert client.list_attributes()[1] == Attribute("ship_from", "tags", "merchant")

@@ -188,8 +188,8 @@ def test_documented_commands_migrate_a_catalog(cluster, tmp_path):
     events_path = write_json_lines(
         tmp_path / "events.jsonl", shuffle_with_repeats(history[350:], generator)
     )
-    page = (ROOT / "docs/change-feed.md").read_text()
-    script = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+    section = (ROOT / "docs/writes.md").read_text().split("## Change feed")[1]
+    script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
     environment = os.environ | {
         "PATH": f"{Path(cluster.binary).parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
         "PYTHONPATH": f"{ROOT}/clients/python:{ROOT}/clients/python/examples",

@@ -1,6 +1,18 @@
 """Drives a catalog from a change feed that may repeat and reorder events.
 
-Reads events as JSON Lines from standard input. See docs/change-feed.md.
+Reads events as JSON Lines from standard input. See "Change feed" in docs/writes.md. Every event
+has "type", "id" and "sequence", and these fields:
+
+  type        id        fields
+  images      product   "merchant_id", "images": [{"image_id", "vector"}], optional "attributes"
+  attributes  product   "attributes", which names every declared one of products; null unsets
+  deletion    product   none
+  listing     product   "listed": true or false
+  rules       merchant  "mode", optional "approved_buyers", "blocked_buyers", "excluded_regions"
+
+Images are sent with keep_unchanged, so that old photos stay in the cold tier. An event that the
+cluster cannot accept yet is retried later, while other events go on. An invalid event is reported
+and skipped, and the exit status at the end of the input is then 1.
 """
 
 import argparse

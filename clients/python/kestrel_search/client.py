@@ -64,6 +64,17 @@ class Client:
     item (0 without items), which a read accepts as `min_log_position`. An item whose version is
     not above the stored one changes nothing, and is listed in the result's `stale_ids`.
     `model` names the encoder of the vectors, which a cluster with another one refuses.
+
+    `ca_file` replaces the system's certificates for HTTPS. One attempt times out after
+    `attempt_timeout_s`, or for a search after its `timeout_ms` plus 1 s. `retry_timeout_s` starts
+    again whenever a late deletion makes progress. A batch of rule changes also ends at 150,000
+    buyers, or at 30,000 items with regions. All items are validated before the first batch.
+
+    IDs are integers or strings of digits without a leading zero, and are returned as `int`. A list
+    of IDs or regions is any one-dimensional collection: pass a column of a DataFrame, or the keys()
+    or values() of a dict. `versions` is one value for all IDs, or one for each. Times need a time
+    zone. An empty iterator with an `idempotency_key` is invalid, because a failed call may have
+    exhausted it.
     """
 
     def __init__(
@@ -166,7 +177,10 @@ class Client:
         attributes: AttributeValues | Iterable[AttributeValues] | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Add or replace one image for each row of `vectors`. All rows are validated first."""
+        """Add or replace one image for each row of `vectors`. All rows are validated first.
+
+        A single product ID, merchant ID, category ID or dict of attributes applies to every row.
+        """
         ids = encode_ids(image_ids, "image_ids")
         _check_iterator(image_ids, ids, idempotency_key)
         rows = zip(

@@ -5,6 +5,7 @@ class KestrelError(Exception):
     """After a failed write, the first `saved_item_count` items are saved.
 
     Repeating the call with `idempotency_key` completes it without applying any item twice.
+    A set is sent sorted, and its count is that of the leading saved items in its own order.
     `retry_after_s` is the delay that a gateway asked for in `Retry-After`, if any.
     """
 
@@ -27,4 +28,9 @@ class ApiError(KestrelError):
 
 
 class UnavailableError(KestrelError):
-    """Every attempt failed; `__cause__` is the last failure. A write may or may not be saved."""
+    """Every attempt failed. A write may or may not be saved, and can still be saved for 5 s.
+
+    `__cause__` is the last round's reply, preferably a 429, or else its last failure. On Linux, the
+    5 s hold even if another thread forks during the write, or a proxy replies before the whole
+    request has reached it.
+    """

@@ -1,5 +1,13 @@
-// Loads a row source into a running cluster. docs/import.md describes the steps. Each function
-// prints its progress to standard error and its result to standard output.
+// Loads a row source into a running cluster, as docs/import.md describes. Each function prints its
+// progress to standard error and its result to standard output. A first import has five steps:
+//
+// 1. Read and check every row, and keep the newest of each image ID.
+// 2. Train both tiers' routing on a sample. Until the commit, searches report the reserved
+//    positions as missing, and handoffs wait. A handoff that commits first repeats the training.
+// 3. Stage the rules and delistings in the log, read the input again, and write row files. Discard
+//    the import if a file has changed, or if the log refuses the rules or versions.
+// 4. Builders build all partitions, with the uploads so far. This needs no running command.
+// 5. One log record commits the whole import.
 #pragma once
 
 #include "cluster/config/node_context.h"

@@ -21,10 +21,20 @@ from .writer import Batch, write_pairs
 
 MAX_DECIMAL_PLACES = 9
 PROGRESS_INTERVAL_S = 10
+COLUMN_TYPES_HELP = """
+An ID column holds integers, decimals, digits as text, or floats that cannot have been rounded.
+A vector is a list or fixed-size list of 64 numbers. uploaded_at holds timestamps, or what the
+import accepts; one without a zone needs the import's --time-zone, unless Spark wrote it as INT96.
+An integer attribute is any number that is whole after --decimal-places, and is unset if null or
+NaN. A boolean may also be 0 or 1. Tags are a list of strings, or a JSON array as text.
+Files such as _SUCCESS are skipped.
+"""
 
 
 def parse_arguments(arguments: Sequence[str] | None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="kestrel-convert-parquet", description=__doc__)
+    parser = argparse.ArgumentParser(
+        prog="kestrel-convert-parquet", description=__doc__, epilog=COLUMN_TYPES_HELP
+    )
     add = parser.add_argument
     add("inputs", type=Path, nargs="+", metavar="INPUT", help="a Parquet file or a directory")
     add("--output", type=Path, required=True, metavar="DIR", help="a new or empty directory")
