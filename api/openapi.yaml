@@ -903,8 +903,9 @@ components:
         The deletion of an image or merchant spares the images that a higher version has saved. An
         image whose last upload had no version is deleted, with the exceptions below.
 
-        The log does not list the images of a version that was imported, is from before release
-        0.4.0, or is very old (see docs/capacity.md). Every deletion of a merchant below the highest
+        The log lists the images of the latest versioned PUT requests, up to 16 million images and
+        requests together. It does not list those of a version that is older than these ("very old"),
+        was imported, or is from before release 0.4.0. Every deletion of a merchant below the highest
         such version counts as late. The deletion of an image then first reads its product, or gets
         503 `incomplete_coverage`. An unlisted version spares all images that its product had at the
         latest of these times that has occurred, even those uploaded without a version:
