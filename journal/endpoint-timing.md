@@ -161,7 +161,7 @@ The reasons follow from the design, and were not confirmed by a profile.
 
 | Case | Reason |
 |---|---|
-| Bursts of uploads and relistings | They are [paced](../docs/write-pacing.md) to the speed of the search nodes, so that removals do not wait |
+| Bursts of uploads and relistings | They are [paced](../docs/scheduling.md#write-pacing) to the speed of the search nodes, so that removals do not wait |
 | Last day | The hot index scores far more images for a narrow time range than for a plain search |
 | Metrics | There are more series |
 | List 100, largest merchant | Unknown, and seen in one run |

@@ -51,7 +51,7 @@ The check collects up to 7M images of such `PUT` requests, reads the input, and 
 client's later move.
 
 **Limit.** If the files have no version of the old product, a `PUT` after the check applies and takes the image. So it does
-without any import when it arrives after the move, which is why [a feed](../docs/change-feed.md) must keep an image with one product.
+without any import when it arrives after the move, which is why [a feed](../docs/writes.md#change-feed) must keep an image with one product.
 The log cannot refuse that `PUT`: with one sequence per product, the same bytes are a client's later move. Test: `test_move_after_import.py`.
 
 **First attempt.** A second tester showed four gaps. A `PUT` that arrived while delistings were sent was not checked, so the check now runs again
