@@ -53,6 +53,17 @@ see a process that runs for 20 ms of every 200. The tick is now 50 ms, and a sta
 A gateway that is cut off from the log gets no heartbeats of its peers, so the first version left it ready until it refused searches. Its own silence is no reason to
 yield, because an election silences all gateways. Now each probe tells the search node whether its gateway is steady, and each response whether any was.
 
+**K90.** A gateway took every report later than 1.1 s after its last confirmation for another gateway's. A stalled search node reads an old probe late, so two
+such nodes made every gateway yield to itself. These rules were compared on paper, and the last was built:
+
+| Rule | Verdict |
+|---|---|
+| Ignore a node whose contact is unsteady | One pause of 0.7 s hides all reports for 3 s, so a cut-off gateway stays ready, or becomes so again |
+| Ignore a node for 0.5 s after a slow response | A gateway whose link is slow, and that loses the log, never yields |
+| Count a report only if its probe was sent 0.5 s after the node's first response that follows the last steady probe | No such report can be the gateway's own, whatever the delay. A pause postpones the isolation only by its length |
+
+In the simulated tests, a cut-off gateway is still isolated within 2 s, and within 2.5 s if all search nodes pause for 0.8 s meanwhile.
+
 With 18 busy loops on the 6 cores of three test clusters, 51 tests with handoffs, overload and restarts logged no isolation or resignation other than the injected ones.
 
 ## Draining

@@ -10,6 +10,9 @@ namespace kestrel {
 // buyers' traffic.
 inline constexpr std::uint64_t kRecallClientId = 1;
 
+// How long a node sets ProbeResponse.has_steady_gateway after it has read a steady probe.
+inline constexpr std::chrono::milliseconds kSteadyGatewayLifetime{500};
+
 inline constexpr rpc::Method<pb::ReadRequest, pb::ReadResponse> kReadMethod{"search.Read"};
 inline constexpr rpc::Method<pb::CancelReadRequest, pb::CancelReadResponse> kCancelReadMethod{
     "search.CancelRead"};

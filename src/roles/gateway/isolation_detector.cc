@@ -1,5 +1,6 @@
 #include "roles/gateway/isolation_detector.h"
 
+#include "cluster/proto/search_methods.h"
 #include "cluster/summary/cluster_summary.h"
 
 namespace kestrel::gateway {
@@ -15,10 +16,10 @@ constexpr milliseconds kUnsteadyDuration{3000};
 // To become isolated, and to remain so.
 constexpr milliseconds kMaxPeerHeartbeatAge{800};
 constexpr milliseconds kMaxPeerHeartbeatAgeWhileIsolated{2000};
-// This gateway reports itself steady only within the first time of a confirmation, so none of the
-// reports that search nodes relay after the second time is its own.
+// A gateway reports itself steady only within this time of a confirmation.
 constexpr milliseconds kMaxSteadyConfirmationAge{400};
-constexpr milliseconds kOwnReportLifetime{1100};
+// The gateways ask for confirmations this often, so one's last can follow another's by this time.
+constexpr milliseconds kConfirmationSkew{100};
 // After an election, the gateways find the new leader within this time of each other.
 constexpr milliseconds kMinPeerAdvantage{500};
 constexpr milliseconds kPeerReportLifetime{1000};
@@ -58,11 +59,18 @@ void IsolationDetector::update_log_contact(Clock::time_point confirmed_at, Clock
 }
 
 void IsolationDetector::record_response(const std::string& node_name, bool has_steady_gateway,
-                                        Clock::time_point now) {
-  if (const auto contact = contacts_.find(node_name); contact != contacts_.end())
-    contact->second.record_response(now);
-  if (has_steady_gateway &&
-      (is_cut_off_from_log_ || now - log_contact_.silent_since >= kOwnReportLifetime))
+                                        Clock::time_point sent_at, Clock::time_point now) {
+  const auto entry = contacts_.find(node_name);
+  if (entry == contacts_.end()) return;
+  Contact& contact = entry->second;
+  // If the log is silent for all gateways, they send no steady probe after this time. A node may
+  // read such a probe as late as its first response that follows.
+  const Clock::time_point last_steady_probe_at =
+      log_contact_.silent_since + kMaxSteadyConfirmationAge + kConfirmationSkew;
+  if (!contact.has_responded || contact.silent_since <= last_steady_probe_at)
+    contact.old_reports_end = now + kSteadyGatewayLifetime;
+  contact.record_response(now);
+  if (has_steady_gateway && (is_cut_off_from_log_ || sent_at >= contact.old_reports_end))
     steady_peer_times_ = {steady_peer_times_ ? steady_peer_times_->first : now, now};
 }
 

@@ -27,8 +27,9 @@ class IsolationDetector {
   // `confirmed_at` is when the log last confirmed the gateway's state.
   void record_tick(std::shared_ptr<const query::Topology> topology, Clock::time_point confirmed_at,
                    Clock::time_point now);
+  // For the probe that was sent at `sent_at`.
   void record_response(const std::string& node_name, bool has_steady_gateway,
-                       Clock::time_point now);
+                       Clock::time_point sent_at, Clock::time_point now);
   // Whether this gateway reaches the log and every partition. Search nodes relay that to the
   // gateways that get no heartbeats from the log. Requires a tick.
   bool is_steady(Clock::time_point now) const;
@@ -47,6 +48,8 @@ class IsolationDetector {
     Clock::time_point silent_since;
     Clock::time_point last_gap_end = Clock::time_point::min();
     bool has_responded = false;
+    // Until then, the node may relay steady probes that precede the log's silence.
+    Clock::time_point old_reports_end = Clock::time_point::max();
 
     void record_response(Clock::time_point time);
     bool is_steady(Clock::time_point now) const;

@@ -1,6 +1,6 @@
 #include "roles/gateway/isolation_detector.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <random>
 
@@ -30,6 +30,9 @@ class IsolationDetectorTest : public testing::Test {
     bool was_isolated = false;
   };
 
+  static Clock::time_point make_time(int time_ms) {
+    return Clock::time_point(std::chrono::milliseconds(time_ms));
+  }
   static int drop_probe(const std::string& /*node*/, int /*time_ms*/) { return INT_MAX; }
   static bool runs_briefly(int time_ms) { return time_ms % 500 < 20; }
 
@@ -67,7 +70,8 @@ class IsolationDetectorTest : public testing::Test {
     std::erase_if(gateway.probes, [&](const auto& probe) {
       const auto [sent_ms, response_ms] = probe.second;
       if (response_ms <= time_ms)
-        gateway.detector.record_response(probe.first, time_ms - steady_probe_time_ms < 500, now);
+        gateway.detector.record_response(probe.first, time_ms - steady_probe_time_ms < 500,
+                                         make_time(sent_ms), now);
       return response_ms <= time_ms || time_ms - sent_ms > 5000;
     });
     if (time_ms - gateway.heartbeat_time_ms >= 500) {
@@ -135,26 +139,50 @@ TEST_F(IsolationDetectorTest, ElectionIsolatesNoGateway) {
   EXPECT_FALSE(was_any_isolated());
 }
 
-// K90 of docs/known-issues.md.
 TEST_F(IsolationDetectorTest, OwnDelayedProbeDoesNotIsolateTheOnlyGateway) {
   // The log fails at time 0. One search node then reads a steady probe at `read_time_ms`, another
-  // 400 ms later, and each relays that for 500 ms.
-  const auto becomes_isolated = [&](int read_time_ms) {
+  // `offset_ms` later, and each relays that for 500 ms. A response arrives `delay_ms` late.
+  const auto becomes_isolated = [&](int read_time_ms, int offset_ms, int delay_ms) {
     IsolationDetector detector("only");
-    const Clock::time_point confirmed_at{std::chrono::milliseconds(time_ms)};
-    for (int elapsed_ms = 0; elapsed_ms < 3000 && !detector.is_isolated(); elapsed_ms += 50) {
-      const Clock::time_point now = confirmed_at + std::chrono::milliseconds(elapsed_ms);
+    const Clock::time_point confirmed_at = make_time(time_ms);
+    for (int elapsed_ms = 0; elapsed_ms < 9000 && !detector.is_isolated(); elapsed_ms += 50) {
+      const Clock::time_point now = make_time(time_ms + elapsed_ms);
       detector.record_tick(topology, confirmed_at, now);
       for (const int index : {0, 1}) {
-        const int report_age_ms = elapsed_ms - read_time_ms - 400 * index;
-        if (report_age_ms >= 0 && report_age_ms % 200 == 0)
-          detector.record_response(topology->nodes[index].name, report_age_ms < 500, now);
+        const std::string& name = topology->nodes[index].name;
+        if (elapsed_ms == 0) detector.record_response(name, true, now, now);
+        const int report_age_ms = elapsed_ms - read_time_ms - offset_ms * index - delay_ms;
+        if (report_age_ms >= 0 && report_age_ms % 200 == 0) {
+          detector.record_response(name, report_age_ms < 500,
+                                   now - std::chrono::milliseconds(delay_ms), now);
+        }
       }
     }
     return detector.is_isolated();
   };
-  ASSERT_FALSE(becomes_isolated(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(becomes_isolated(1200)), "becomes_isolated");
+  for (const int read_time_ms : {0, 400, 700, 1200, 6000}) {
+    for (const int offset_ms : {0, 400, 900}) {
+      for (const int delay_ms : {0, 150}) {
+        EXPECT_FALSE(becomes_isolated(read_time_ms, offset_ms, delay_ms))
+            << read_time_ms << " " << offset_ms << " " << delay_ms;
+      }
+    }
+  }
+}
+
+TEST_F(IsolationDetectorTest, PauseOfSearchNodesHardlyDelaysIsolationWithoutTheLog) {
+  const auto pause_nodes = [&] {
+    gateways[0].get_response_time_ms = [end_ms = time_ms + 800](const std::string&, int time_ms) {
+      return std::max(time_ms, end_ms);
+    };
+  };
+  gateways[0].reaches_log = false;
+  pause_nodes();
+  for (const int duration_ms : {2500, 2000}) {
+    run_for_ms(duration_ms);
+    EXPECT_TRUE(is_isolated(0));
+    pause_nodes();
+  }
 }
 
 TEST_F(IsolationDetectorTest, NewGatewayIsNotSteadyBeforeAnyResponse) {

@@ -93,15 +93,15 @@ void ReachMonitor::send_probe(const std::string& name, Target& target,
   const Deadline deadline = make_deadline(kReachProbeTimeout);
   cluster_.reachability->start_probe(name, Clock::now(), deadline);
   target.is_probing = true;
-  target.channel->call(kProbeMethod, request, deadline,
-                       [this, &name, &target](const Result<pb::ProbeResponse>& response) {
-                         target.is_probing = false;
-                         cluster_.reachability->finish_probe(name, response.ok(), Clock::now());
-                         const MutexLock lock(mutex_);
-                         if (response.ok() && detector_)
-                           detector_->record_response(name, response->has_steady_gateway(),
-                                                      Clock::now());
-                       });
+  target.channel->call(
+      kProbeMethod, request, deadline,
+      [this, &name, &target, sent_at = Clock::now()](const Result<pb::ProbeResponse>& response) {
+        target.is_probing = false;
+        cluster_.reachability->finish_probe(name, response.ok(), Clock::now());
+        const MutexLock lock(mutex_);
+        if (response.ok() && detector_)
+          detector_->record_response(name, response->has_steady_gateway(), sent_at, Clock::now());
+      });
 }
 
 void ReachMonitor::request_peer_statuses() {

@@ -21,8 +21,6 @@
 namespace kestrel::search_node {
 namespace {
 
-constexpr auto kSteadyGatewayLifetime = std::chrono::milliseconds(500);
-
 NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
                               log_client::LogClient& client) {
   const config::Settings& settings = context.node.settings;
