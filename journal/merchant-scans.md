@@ -61,6 +61,15 @@ The simulation had missed the first, because no run has 1,000 uploads. It now ta
 **Limit.** An image that was uploaded again without a version before the upgrade stays in the index, because a snapshot of level 3 does not show that upload.
 Test: `VersionSparesAnImageThatWasUploadedAgainBeforeTheUpgrade`.
 
+## A restore inside a scan
+
+One restore check of the operations campaign reported 15 `overstated_coverage`. The backup's position lay between the pages of a deletion and its last record.
+`restore --to-position` reproduces that without any timing (`test_restore_of_an_unfinished_deletion_has_its_pages_until_a_retry`).
+
+The product was right. The restored cluster has the original's state at that position, in which the deletion has no 200 and has only removed images.
+It has no scan, version or key, so a retry does the whole deletion. The checker allowed the missing images only up to the position of the deletion's last record. The restored log
+gives that position to another record, after which the checker expected the images back. That window now has no end if the deletion ends after the backup.
+
 ## Cost
 
 Measured once on a 32-core machine at a load average of 70, with 400,000 imported images in one partition of each tier, of which every second has a higher version.

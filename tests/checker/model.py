@@ -291,16 +291,20 @@ class MerchantTimeline:
             for write in self.writes
         )
 
-    def add_late_deletion(self, deletion: Write, first_position: int) -> None:
-        """It may delete images from `first_position` on. Call it after the last append."""
-        for position in (first_position, deletion.last_position):
+    def add_late_deletion(self, deletion: Write, first_position: int, has_ended: bool) -> None:
+        """It may delete images from `first_position` on. Call it after the last append.
+
+        A log that is restored from before the deletion's end has other records at that position.
+        """
+        end_position = deletion.last_position if has_ended else math.inf
+        for position in (first_position, *[deletion.last_position] * has_ended):
             if position not in self.positions:
                 index = bisect.bisect(self.positions, position)
                 self.positions.insert(index, position)
                 self.states.insert(index, self.states[index - 1])
                 self.invocation_times.insert(index, -math.inf)
         for index, state in enumerate(self.states):
-            if first_position <= self.positions[index] < deletion.last_position:
+            if first_position <= self.positions[index] < end_position:
                 version = max(deletion.versions[0], state.deleting_version or 0)
                 self.states[index] = replace(state, deleting_version=version)
 

@@ -4,12 +4,14 @@ from dataclasses import replace
 
 import pytest
 
+from tests.checker.check import check_restore
 from tests.checker.model import DELETE_IMAGES_PATH, DELETE_MERCHANTS_PATH
 from tests.checker.report import Violation
 from tests.checker.test_check import (
     IMAGE,
     IMAGE_ID,
     MERCHANT_ID,
+    PREFIX,
     PRODUCT_PATH,
     find_violations,
     make_count,
@@ -18,7 +20,7 @@ from tests.checker.test_check import (
     make_product_list,
     make_write,
 )
-from tests.checker.test_operator_checks import make_command
+from tests.checker.test_operator_checks import make_backup, make_command
 
 
 def make_versioned_write(time, position, path, body, stale_ids=()):
@@ -75,6 +77,18 @@ def test_count_lacks_only_the_images_of_a_late_deletion(version, position, count
     read = make_count(11, make_coverage(position), hot=count, cold=0)
     violations = find_violations(*WRITES, make_deletion(10, 9, version), read)
     assert violations == (set() if is_valid else {Violation.BOTH_TIERS_OR_NEITHER})
+
+
+@pytest.mark.parametrize(
+    ("backup_position", "count", "is_valid"),
+    [(4, 1, False), (6, 2, True), (6, 1, True), (6, 0, False), (9, 1, True), (9, 0, False)],
+)
+def test_late_deletion_never_ends_in_a_restore_of_its_middle(backup_position, count, is_valid):
+    """The restored log reuses position 9, at which the deletion ended in the original."""
+    history = [*PREFIX, *WRITES, make_deletion(10, 9, version=12)]
+    read = make_count(100, make_coverage(20), hot=count, cold=0)
+    report = check_restore(history, make_backup(5, backup_position), [read])
+    assert (Violation.BOTH_TIERS_OR_NEITHER not in report.violations) == is_valid
 
 
 @pytest.mark.parametrize(("stale_offset", "expected"), [(1, set()), (2, {Violation.LOST_WRITE})])

@@ -181,7 +181,8 @@ class WriteLog:
         for deletion, first_position in list_merchant_deletions(history):
             timeline = timelines[deletion.merchant_id]
             if first_position <= max_position and timeline.is_late(deletion):
-                timeline.add_late_deletion(deletion, first_position)
+                has_ended = deletion.last_position <= max_position
+                timeline.add_late_deletion(deletion, first_position, has_ended)
                 late_positions.add(deletion.last_position)
         report.counts["late_deletions"] = len(late_positions)
         live_writes = [

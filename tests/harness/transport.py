@@ -73,9 +73,15 @@ class HttpClient:
             connection.close()
             raise ConnectionError(f"{method} {self.url}{path}: {error!r}") from error
 
-    def call_endpoint(self, method: str, path: str, body: Json | None = None) -> Json:
+    def call_endpoint(
+        self,
+        method: str,
+        path: str,
+        body: Json | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Json:
         """Return the JSON body of a 2xx response. Raise ApiError for any other status."""
-        response = self.send_request(method, path, body)
+        response = self.send_request(method, path, body, headers)
         if response.status >= 300:
             raise ApiError(path, response)
         return response.body

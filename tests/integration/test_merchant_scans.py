@@ -7,10 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from tests.checker.check import check_restore
+from tests.checker.history import Recorder
+from tests.checker.report import Violation
+from tests.checker.workload import FIRST_ID
 from tests.harness.images import make_image, make_images
 from tests.harness.polling import wait_until
+from tests.integration.test_backup import prepare_restored_cluster
 from tests.integration.test_import_state import write_options
+from tests.integration.test_incremental_backup import add_backup
 from tests.integration.test_late_deletions import delete_items, import_products
+from tests.integration.test_site_loss import wait_for_metric
 from tests.integration.test_versions import put_images
 
 DELETION = ("POST", "/v1/merchants/delete", {"merchant_ids": [1], "versions": [12]})
@@ -76,6 +83,53 @@ def test_retry_completes_an_interrupted_deletion(cluster, tmp_path, headers):
     assert list_image_ids(second) == [7]
     # Each image took one position, so no page was applied twice.
     assert int(reply["log_position"]) - initial_position < image_count + 1000
+
+
+def test_restore_of_an_unfinished_deletion_has_its_pages_until_a_retry(cluster, tmp_path):
+    recorder, gateway = Recorder(), cluster.gateway
+    merchant_id = FIRST_ID
+    rule = {"mode": "public"}
+    images = [make_image(merchant_id + index, merchant_id=merchant_id) for index in range(3)]
+    replacement = {"merchant_id": merchant_id, "version": 13}
+    replacement["images"] = [{name: images[0][name] for name in ("image_id", "vector")}]
+    deletion = ("POST", "/v1/merchants/delete", {"merchant_ids": [merchant_id], "versions": [12]})
+    add_backup(cluster, tmp_path / "series")
+    for key, request in (
+        ("rule", ("PUT", f"/v1/merchants/{merchant_id}/visibility", rule)),
+        ("replacement", ("PUT", f"/v1/products/{merchant_id}/images", replacement)),
+        ("upload", ("POST", "/v1/images", {"images": images[1:]})),
+        ("deletion", deletion),
+    ):
+        wait_until(lambda: recorder.send_request(gateway, *request, key).status == 200, key)  # noqa: B023
+    last_position = int(recorder.history[-1].parse_response()["log_position"])
+    wait_for_metric(cluster, "log_stored_position", last_position)
+    cluster.stop_cluster()
+
+    position = last_position - 1  # After the only page.
+    backup = recorder.add_command(
+        "backup", recorder.history[-1].sent_at, {}, {"position": position}
+    )
+    options = ["--input", tmp_path / "series", "--archive", cluster.directory / "store"]
+    with prepare_restored_cluster(tmp_path / "new", *options, "--to-position", position) as new:
+        reads = Recorder()
+        search = {"vector": images[1]["vector"], "buyer": {"id": "1"}, "tiers": "all"}
+        search |= {"merchant_ids": [merchant_id], "allow_partial": False}
+        search["min_log_position"] = new.gateway.delete_images([1])
+        assert search["min_log_position"] >= last_position
+        wait_until(
+            lambda: reads.send_request(new.gateway, "POST", "/v1/search", search).status == 200,
+            "a complete answer",
+        )
+        report = check_restore(recorder.history, backup, reads.history)
+        assert report.violations == {Violation.BOUND_EXCEEDED: ["unaudited_merchants=1"]}
+        assert list_image_ids(new.gateway, merchant_id) == [merchant_id]
+        # Neither the version nor the key was stored, so the retry deletes this upload too.
+        new.gateway.upload_images(images[1:])
+        response = wait_until(
+            lambda: new.gateway.call_endpoint(*deletion, {"Idempotency-Key": "deletion"}), "200"
+        )
+        assert response["stale_ids"] == []
+        assert list_image_ids(new.gateway, merchant_id) == [merchant_id]
 
 
 def test_deletion_is_not_confirmed_while_a_tier_is_unavailable(cluster):
