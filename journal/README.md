@@ -336,3 +336,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [gray-failures](gray-failures.md): Draining, nodes that are alive but useless, and repair without the store
 - [scheduling-thresholds](scheduling-thresholds.md): Scheduling: tuning values and measurements
 - [time-at-3b-large-hot](time-at-3b-large-hot.md): 3 billion images, with the hot tier on large machines
+- [slow-network](slow-network.md): Early hedges against the tail of a slow network

@@ -19,8 +19,9 @@ inline SegmentId get_fake_segment_id(Tier tier, int partition_index) {
 }
 
 // Partition i of each tier has its centroid on axis i and replicas on node i and the next ones,
-// modulo `node_count`. Nodes are named hot-N and cold-N.
-inline pb::Manifest make_fake_manifest(int node_count = 2, int replica_count = 2) {
+// modulo `node_count`. Nodes are named hot-N and cold-N. `partition_count` is at most kDimension.
+inline pb::Manifest make_fake_manifest(int node_count = 2, int replica_count = 2,
+                                       int partition_count = kFakePartitionCount) {
   pb::Manifest manifest;
   manifest.set_version(1);
   manifest.set_watermark(900);
@@ -36,7 +37,7 @@ inline pb::Manifest make_fake_manifest(int node_count = 2, int replica_count = 2
     pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
     root.set_id(tier + 1);
     layout.mutable_routing()->set_root_id(root.id());
-    for (int index = 0; index < kFakePartitionCount; ++index) {
+    for (int index = 0; index < partition_count; ++index) {
       pb::Partition& partition = *layout.add_partitions();
       partition.set_id(get_fake_segment_id(tier, index));
       partition.add_segments()->set_id(partition.id());
@@ -57,7 +58,10 @@ struct FakeNode {
   // The node serves reads one at a time, and each takes this long.
   Clock::duration service_time = {};
   Clock::time_point busy_until;
+  // If set, it replaces `latency` and `mean_extra_latency` for reads.
+  std::function<Clock::duration(const pb::ReadRequest&)> draw_read_latency;
   std::uint64_t spent_work = 0;
+  float cpu_share = 0;
   Clock::time_point paused_until;
   bool is_down = false;
   std::optional<LogPosition> stalled_position;  // Otherwise it applies records at once.
@@ -151,6 +155,7 @@ class FakeSearchCluster : private Transport {
     response.set_applied_position(node.stalled_position.value_or(position));
     response.set_applied_time_ms(node_time_ms);
     response.set_spent_work(node.spent_work);
+    response.set_cpu_share(node.cpu_share);
     if (node.hidden_score) response.set_hidden_score(*node.hidden_score);
     for (const pb::SegmentTarget& target : request.targets()) {
       const auto failure = node.failures.find(target.segment_id());
@@ -209,7 +214,8 @@ class FakeSearchCluster : private Transport {
     node.busy_until = now.steady + queue_delay + node.service_time;
     const Clock::duration delay = request.search().limit() == kSlowLimit
                                       ? std::chrono::microseconds(request.timeout_us())
-                                      : draw_delay(node);
+                                  : node.draw_read_latency ? node.draw_read_latency(request)
+                                                           : draw_delay(node);
     schedule_event(queue_delay + node.service_time + delay, [=, this, &node] {
       Result<pb::ReadResponse> response = execute_read(node, request);
       if (response.ok()) response->set_queue_delay_us(queue_delay / std::chrono::microseconds(1));

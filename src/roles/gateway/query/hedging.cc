@@ -5,6 +5,9 @@
 namespace kestrel::query {
 namespace {
 
+// Per 10 seconds. It keeps their cost near 1% of an event loop that is itself the bottleneck.
+constexpr std::uint64_t kMaxEarlyHedges = 1500;
+
 Clock::duration get_duration(const QuantileTracker& nanoseconds) {
   return std::chrono::nanoseconds(static_cast<std::int64_t>(nanoseconds.value));
 }
@@ -32,7 +35,12 @@ bool AttemptBudget::allows_attempt(AttemptKind kind, Clock::time_point now) cons
   }
   // One in 12 keeps a window that is not aligned with the buckets within 10%.
   const std::uint64_t limit = std::max(total.first_count / 12, kMinExtraAttempts);
-  return total.extra_count < (kind == AttemptKind::kHedge ? limit * 4 / 5 : limit);
+  const std::uint64_t hedge_limit = limit * 4 / 5;
+  if (kind == AttemptKind::kEarlyHedge) {
+    return total.extra_count < kMaxEarlyHedges &&
+           total.extra_count + kMinExtraAttempts < hedge_limit;
+  }
+  return total.extra_count < (kind == AttemptKind::kHedge ? hedge_limit : limit);
 }
 
 void HedgeDelay::add_latency(Clock::duration latency) {

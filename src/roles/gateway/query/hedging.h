@@ -1,4 +1,5 @@
-// When to send an extra attempt, and how many. Not thread-safe. See journal/tail-latency.md.
+// When to send an extra attempt, and how many. Not thread-safe. See journal/tail-latency.md and
+// journal/slow-network.md.
 #pragma once
 
 #include <array>
@@ -8,10 +9,16 @@
 
 namespace kestrel::query {
 
-enum class AttemptKind : std::uint8_t { kFirst, kHedge, kRetry };
+enum class AttemptKind : std::uint8_t {
+  kFirst,
+  kEarlyHedge,  // Only shortens the tail, so it uses spare capacity alone.
+  kHedge,
+  kRetry,
+};
 
 // Limits hedges and retries together to 10% of the first attempts of the last 10 seconds, or to
-// kMinExtraAttempts if that is more. Hedges stop earlier, which leaves credit for retries.
+// kMinExtraAttempts if that is more. Hedges stop earlier, which leaves credit for retries, and
+// early hedges earlier still.
 class AttemptBudget {
  public:
   static constexpr std::uint64_t kMinExtraAttempts = 50;
@@ -32,17 +39,31 @@ class AttemptBudget {
 class HedgeDelay {
  public:
   void add_latency(Clock::duration latency);
-  // The 98th percentile. A node that is silent for longer is avoided, which costs nothing.
+  // The 97th percentile. A node that is silent for longer is avoided, which costs nothing, and its
+  // attempt may get an early hedge.
   Clock::duration get_suspect_delay() const;
-  // An attempt that is outstanding for longer gets a hedge, which costs a request.
+  // An attempt that is outstanding for longer gets a hedge, also on busy nodes.
   Clock::duration get_hedge_delay() const;
 
  private:
   // In nanoseconds.
   QuantileTracker suspect_delay_{
-      .quantile = 0.98, .step = 0.1, .min_value = 2e6, .max_value = 1e8, .value = 2e7};
+      .quantile = 0.97, .step = 0.1, .min_value = 2e6, .max_value = 1e8, .value = 2e7};
   QuantileTracker hedge_delay_{
       .quantile = 0.997, .step = 0.1, .min_value = 2e6, .max_value = 1e8, .value = 2e7};
+};
+
+// Follows the queueing on the nodes of a tier.
+class SpareCapacity {
+ public:
+  void add_queue_delay(std::uint32_t delay_us) { queue_delay_us_.add_sample(delay_us); }
+  // Whether three quarters of the attempts start within 1 ms. Otherwise more requests would
+  // lengthen the tail.
+  bool is_available() const { return queue_delay_us_.value < 1000; }
+
+ private:
+  QuantileTracker queue_delay_us_{
+      .quantile = 0.75, .step = 0.05, .min_value = 250, .max_value = 8000, .value = 1000};
 };
 
 }  // namespace kestrel::query

@@ -135,6 +135,7 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     limit.add_response(get_congestion(*response, attempt.deadline - attempt.sent_at), now.steady);
     limit.share_overload(policy.overloaded_until);
     contention_.add_response(attempt.tier, *response, now.steady);
+    policy.spare_capacity.add_queue_delay(response->queue_delay_us());
     attempt.node->observe_answer(attempt.sent_at);
     attempt.node->observe_cpu_share(response->cpu_share(), now.steady);
     // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.

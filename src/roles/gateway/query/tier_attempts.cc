@@ -5,6 +5,9 @@
 namespace kestrel::query {
 namespace {
 
+// A younger read is not in the tail yet. So a cluster on a fast network sends few early hedges.
+constexpr Clock::duration kMinEarlyHedgeAge = std::chrono::milliseconds(20);
+
 // An attempt on a node that keeps answering later ones is probably expensive, and would be as slow
 // on another replica. Returns whether its hedge waits for that reason.
 bool postpone_hedge(Attempt& attempt, LogPosition read_position, Clock::time_point now) {
@@ -16,6 +19,11 @@ bool postpone_hedge(Attempt& attempt, LogPosition read_position, Clock::time_poi
   }
   attempt.hedge_at = std::min(now + delay, attempt.latest_hedge_at);
   return true;
+}
+
+NodeRank get_max_rank(AttemptKind kind) {
+  if (kind == AttemptKind::kEarlyHedge) return NodeRank::kSuspect;
+  return kind == AttemptKind::kHedge ? NodeRank::kLagging : NodeRank::kEjected;
 }
 
 }  // namespace
@@ -62,10 +70,9 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
     choices.push_back({target.partition, target.first_node, is_optional,
                        is_optional ? optional_needs[index - coverage_.needed_end] : 1});
   }
-  const SelectionOptions options{
-      .suspect_delay = hedge_delay_->get_suspect_delay(),
-      .max_rank = kind == AttemptKind::kHedge ? NodeRank::kLagging : NodeRank::kEjected,
-      .waits_for_position = spec_.min_position > 0};
+  const SelectionOptions options{.suspect_delay = hedge_delay_->get_suspect_delay(),
+                                 .max_rank = get_max_rank(kind),
+                                 .waits_for_position = spec_.min_position > 0};
   select_replicas({choices.data(), choices.size()}, nodes_, options, policy_.random, now);
 
   const std::size_t first_new_index = attempts_.size();
@@ -119,6 +126,10 @@ std::size_t TierAttempts::take_attempt(Clock::time_point now) {
     attempt.latest_hedge_at = now + std::max(cutoff_ - now, Clock::duration::zero()) / 2;
     attempt.hedge_at =
         std::min(now + attempt.hedge_delay->get_hedge_delay(), attempt.latest_hedge_at);
+    if (policy_.spare_capacity.is_available()) {
+      attempt.early_hedge_at = std::max(now + attempt.hedge_delay->get_suspect_delay(),
+                                        spec_.received_at + kMinEarlyHedgeAge);
+    }
   }
   return sent_count_++;
 }
@@ -126,14 +137,22 @@ std::size_t TierAttempts::take_attempt(Clock::time_point now) {
 void TierAttempts::finish_attempt(std::size_t index, Clock::time_point now) {
   Attempt& attempt = attempts_[index];
   attempt.is_answered = true;
-  attempt.hedge_at = Deadline::max();
+  attempt.early_hedge_at = attempt.hedge_at = Deadline::max();
   for (const std::uint32_t target_index : attempt.target_indexes)
     --coverage_.targets[target_index].pending_count;
   plan_extra_attempts(attempt.target_indexes, AttemptKind::kRetry, now);
 }
 
+void TierAttempts::plan_early_hedge(Attempt& attempt, Clock::time_point now) {
+  attempt.early_hedge_at = Deadline::max();
+  // Requests arrive in order, so after such an answer the network is not what delays the attempt.
+  if (!attempt.node->has_answered_since(attempt.sent_at, spec_.request.read_position()))
+    plan_extra_attempts(attempt.target_indexes, AttemptKind::kEarlyHedge, now);
+}
+
 void TierAttempts::plan_due_hedges(Clock::time_point now) {
   for (std::size_t index = 0; index < sent_count_; ++index) {
+    if (now >= attempts_[index].early_hedge_at) plan_early_hedge(attempts_[index], now);
     if (now < attempts_[index].hedge_at ||
         postpone_hedge(attempts_[index], spec_.request.read_position(), now)) {
       continue;
@@ -149,7 +168,8 @@ void TierAttempts::plan_due_hedges(Clock::time_point now) {
 
 Deadline TierAttempts::get_next_hedge_time() const {
   Deadline time = Deadline::max();
-  for (const Attempt& attempt : attempts_) time = std::min(time, attempt.hedge_at);
+  for (const Attempt& attempt : attempts_)
+    time = std::min({time, attempt.early_hedge_at, attempt.hedge_at});
   return time;
 }
 

@@ -14,6 +14,7 @@ namespace kestrel::query {
 // tier cannot spend the hot tier's budget.
 struct TierPolicy {
   AttemptBudget budget;
+  SpareCapacity spare_capacity;
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
   HedgeDelay match_delay;      // Match rounds.
@@ -35,6 +36,7 @@ struct Attempt {
   bool is_fallback = false;
   bool is_answered = false;
   Clock::time_point sent_at;
+  Deadline early_hedge_at = Deadline::max();
   Deadline hedge_at = Deadline::max();
   Deadline latest_hedge_at;  // Even if the node answers other attempts.
 };
@@ -81,6 +83,7 @@ class TierAttempts {
                      AttemptKind kind, Clock::time_point now);
   // Returns false if a target that could have an extra attempt did not get one.
   bool plan_extra_attempts(TargetIndexes indexes, AttemptKind kind, Clock::time_point now);
+  void plan_early_hedge(Attempt& attempt, Clock::time_point now);
 
   const ReadSpec& spec_;
   const std::span<NodeHealth* const> nodes_;
