@@ -284,7 +284,11 @@ paths:
     post:
       operationId: request_erasure
       summary: Delete images, and remove their data from every file of the cluster
-      description: Also suspends the merchants, and removes their buyer lists and attributes.
+      description: >-
+        Also suspends the merchants, and removes their buyer lists and attributes. Once an attribute
+        of products is declared, it includes the products in which only these merchants have images.
+        It then takes a step for each 1,000 images, so repeat it after a 503, and gets 409 during the
+        first bulk import.
       tags: [admin]
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody:

@@ -63,44 +63,30 @@ Three more bugs appeared on real processes, where a command overlapped the erasu
 
 Redacting in the restore was rejected: it cannot know of an erasure that begins while it copies.
 
-## Not solved
+## A merchant's products (K70)
 
-A change of a product's attributes names no merchant, so a merchant's erasure does not find it.
+A change of a product's attributes names no merchant, so a merchant's erasure reported `done` and left its values. No stored format could be added for the fix.
 
-| Source of the merchant's products | Why not |
+| Source of the merchant's products | Verdict |
 |---|---|
-| The uploads in the log | Lacks imported products |
-| A scan by the gateway, before the deletion | Lacks deleted products, and the request would wait for the cold tier |
-| The rows that the rebuilds drop | Lacks what earlier rebuilds dropped, and puts unbounded lists in the manifest |
+| The uploads in the log | Rejected. It lacks imported products and expired records, and a year's log takes hours to read |
+| The rows that the rebuilds drop | Rejected. It lacks what earlier rebuilds dropped, and a builder's list would have to be stored |
+| None: redact every change that no live row precedes | Rejected. It alone is complete, but erases other merchants' values, and each start of a replica would ask about every product |
+| **The gateway lists the merchant's images, and names their products in the erasure** | Chosen. The stored commands are those of a user who names the products |
 
-## Details that the manual omits
+A named product loses all of its images, so the gateway also lists each product's images, and omits one with another merchant. That merchant could still upload between the read
+and the append. The state machine cannot tell, because its window of recent writes has no product IDs of uploads. So the leader keeps the last 250,000 uploaded images in memory,
+and compares them just before it proposes the erasure. A new term accepts only reads after its start.
+Without that comparison, `test_concurrent_uploads_of_another_merchant_to_the_products_remain` lost 161 to 181 of 2,000 acknowledged images. Its first version, with one upload every 50 ms, lost none.
 
-The manual states what an operator needs. These are the exact rules and figures as of commit `0364ae9`.
+Each page of 1,000 images is an erasure of its own, which deletes them. A retry therefore continues without a cursor. Such a page also names the merchant's images in shared products, or a merchant
+with only shared products would never finish. The first page would have started a batch, and at 3B the others would have waited a day for a second one. A batch now waits a hundredth of its interval.
 
-### Mechanism
+Measured three times on 4 shared cores at a load average of about 45, for one merchant with 400,000 imported images in 100,000 products and one partition in each tier: the 202 took
+4.3 to 5.5 s and two requests, `done` took 40 to 43 s, and each log replica grew by 10 to 13 MB. More partitions were not measured.
 
-The controller records each step in the manifest's `ErasureProgress`. Every step can be repeated, so a crash costs only time.
+Three things are worse, and only once an attribute of products is declared. A merchant's erasure needs every partition, and gets 409 during the first bulk import. Refusing it during an append too failed an existing test, and appends are frequent. The log keeps each erased product for good.
+The history checker cannot know which products a read found, so with attributes its erasures of a merchant name all of them.
 
-| Step | Condition | What follows |
-|---|---|---|
-| Batch | As above | Builders replace each segment that does not reflect the deletions |
-| Rebuilt | No segment, row file, job or import predates them, no backup or export is running, the store has their records, and 5 s have passed | Search nodes and garbage collection delete the earlier builds. The log redacts its records, and replaces its snapshots and its checkpoint |
-| Purged | Every log replica, search node and builder has reported that | The leader and the controller examine the store again, since a node may have written to it until then |
-| Done | Both have found no data, and no backup or export is running | |
-
-*Redaction* replaces a vector by zeros, and a value or buyer ID by the lowest one of the same size. Records keep their positions, and each replica keeps the other uploads,
-so the store never becomes their only copy. A replica replaces a segment, and the leader a chunk, only after reading its copy back. Every start of a replica repeats
-the redaction, because its disk may be an old one.
-
-An erasure cannot see a write that the store completes after the last check, long after reporting a timeout. Garbage collection or the next erasure removes such an object.
-
-### Cost
-
-An ID does not tell which partitions have held its images, so each *batch* of erasures rebuilds every partition. A batch takes all waiting requests.
-It starts once the rebuilds of the last one have ended, and no sooner than 1 s for each 35,000 images after that one's start: a day at 3B images.
-Rebuilds start only while fewer than 4 jobs run. Each log replica then reads its log at 50 MB/s, and the leader reads the archive twice.
-
-`python -m bench.lifecycle.erasure` erases 100 merchants with 136,000 of 1M images, of which a quarter were uploaded. It is done after 19 to 22 s
-(measured, three runs on 6 shared cores of an AMD EPYC virtual machine, with a directory store). At 3B images a batch takes about 16 core-hours of builders, who read and write
-about 3 TB, and every search node downloads its indexes again. That is 2 hours with two builders of 4 cores (extrapolated). Replicas read a year's untrimmed log in about 2 hours more.
-Search latency during a batch has not been measured.
+**Not solved:** products in which the merchant has no image any more. After a rebuild, no file says whose a deleted imported product was. A moved one needs an erasure that ends at the move,
+and `StoredErasure` has only its own position. A merchant ID in each change would solve both, but needs a new field, and a client that sends it.

@@ -139,6 +139,10 @@ class RequestGenerator:
             "merchant_ids": [merchant.id],
         }
         names = self.random.choices(list(lists), (3, 3, 1), k=2)
+        if self._uses_attributes and "merchant_ids" in names:
+            # The gateway adds the other products that it reads, which no reply shows.
+            lists["product_ids"] = [merchant.id + index for index in range(PRODUCTS_PER_MERCHANT)]
+            names.append("product_ids")
         return Request("POST", ERASURES_PATH, {name: lists[name] for name in names})
 
     def _draw_attributes(self) -> Json:

@@ -61,6 +61,7 @@ void Appender::append(pb::Write write, const AppendOptions& options,
   *operation->request.mutable_identity() = make_identity(write, options);
   *operation->request.mutable_write() = std::move(write);
   operation->request.set_api_key(options.api_key);
+  if (options.erasure_check) *operation->request.mutable_erasure_check() = *options.erasure_check;
   operation->deadline = std::min(options.deadline, make_deadline(kMaxTimeout));
   operation->authorize = options.authorize;
   operation->done = std::move(done);

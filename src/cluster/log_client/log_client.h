@@ -11,6 +11,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -44,7 +45,9 @@ struct AppendOptions {
   // expired. After kUnavailable the append waits and asks again; any other error ends it without a
   // write. So does an authorization that follows the first by more log time than `deadline` allows.
   std::function<Result<Authorization>()> authorize = nullptr;
-  std::string api_key = {};  // See pb::AppendRequest.
+  // See pb::AppendRequest for these two.
+  std::string api_key = {};
+  std::optional<pb::ErasureCheck> erasure_check = std::nullopt;
 };
 
 struct RecordRange {

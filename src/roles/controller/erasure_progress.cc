@@ -10,6 +10,9 @@ namespace {
 constexpr TimeMs kMinRedactionDelayMs = 5000;
 // A batch rebuilds every row. 3B rows then have at most one batch a day.
 constexpr std::uint64_t kRowsPerBatchIntervalMs = 35;
+// The erasure of a large merchant is a series of requests, which should share a batch. So a batch
+// follows its first request by this part of the interval.
+constexpr TimeMs kBatchDelayDivisor = 100;
 
 TimeMs compute_batch_interval_ms(const pb::Manifest& manifest) {
   std::uint64_t row_count = 0;
@@ -20,13 +23,19 @@ TimeMs compute_batch_interval_ms(const pb::Manifest& manifest) {
   return static_cast<TimeMs>(row_count / kRowsPerBatchIntervalMs);
 }
 
-void start_batch(LogPosition position, TimeMs time_ms, pb::Manifest& next) {
+void start_batch(const log_client::ErasureRequests& requests, TimeMs time_ms, pb::Manifest& next) {
   pb::ErasureProgress& progress = *next.mutable_erasure();
-  if (position <= progress.batch_position() ||
-      progress.rebuilt_position() < progress.batch_position() ||
-      time_ms < progress.batch_time_ms() + compute_batch_interval_ms(next)) {
+  const auto oldest = std::ranges::upper_bound(requests, progress.batch_position(), {},
+                                               &pb::ErasureRequest::position);
+  const TimeMs interval_ms = compute_batch_interval_ms(next);
+  if (oldest == requests.end() || progress.rebuilt_position() < progress.batch_position() ||
+      time_ms < progress.batch_time_ms() + interval_ms) {
     return;
   }
+  // After a restore, the times of records can be ahead of the log's clock.
+  const TimeMs age_ms = time_ms - oldest->time_ms();
+  if (age_ms >= 0 && age_ms < interval_ms / kBatchDelayDivisor) return;
+  const LogPosition position = requests.rbegin()->position();
   progress.set_batch_position(position);
   progress.set_batch_time_ms(time_ms);
   next.set_refresh_position(std::max(next.refresh_position(), position));
@@ -75,7 +84,7 @@ bool advance_erasures(const log_client::ErasureRequests& requests, const summary
   if (requests.empty()) return false;
   finish_purge(view, *next.mutable_erasure());
   finish_rebuilds(view, next);
-  start_batch(requests.rbegin()->position(), view.cluster.log_time_ms(), next);
+  start_batch(requests, view.cluster.log_time_ms(), next);
   return next.erasure().SerializeAsString() != view.manifest.erasure().SerializeAsString();
 }
 

@@ -102,6 +102,18 @@ TEST_F(ErasureProgressTest, LaterRequestsShareOneBatchAfterAnInterval) {
   EXPECT_EQ(advance_by(3'600'000).batch_position(), 200);
 }
 
+TEST_F(ErasureProgressTest, BatchWaitsForTheRequestsThatFollowItsFirst) {
+  rebuild_snapshot();
+  get_snapshot().set_row_count(3'000'000'000);
+  advance_by(24 * 3'600'000);
+  for (const LogPosition position : {150, 200}) {
+    requests.Add()->set_position(position);
+    requests.rbegin()->set_time_ms(cluster.log_time_ms());
+    EXPECT_EQ(advance_by(7 * 60'000).batch_position(), 100);
+  }
+  EXPECT_EQ(advance_by(60'000).batch_position(), 200);
+}
+
 TEST_F(ErasureProgressTest, DoneNeedsEveryNodeThenTheStoreAndNoPin) {
   rebuild_snapshot();
   advance_by(5000);

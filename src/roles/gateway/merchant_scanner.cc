@@ -51,27 +51,16 @@ class MerchantScanner : public std::enable_shared_from_this<MerchantScanner> {
   }
 
   void read_images(const SharedScan& scan) {
-    pb::ReadRequest request;
-    request.set_client_id(call_.client_id);
-    pb::ListOperation& list = *request.mutable_list();
+    pb::ListOperation list;
     list.set_merchant_id(scan->progress.merchant_id());
     list.set_min_image_id(scan->progress.next_image_id());
     list.set_limit(scan->read_limit + 1);
-    const Clock::time_point now = Clock::now();
-    // A read can end inside start_read, so its result is posted.
-    call_.worker->reads.start_read({.request = std::move(request),
-                                    .min_position = min_position_,
-                                    .received_at = now,
-                                    .timeout = std::max<Clock::duration>(
-                                        options_.deadline - now, std::chrono::milliseconds(1))},
-                                   call_.bind_to_loop(std::bind_front(&MerchantScanner::finish_read,
-                                                                      shared_from_this(), scan)));
+    start_scan_read(call_, list, min_position_, options_.deadline,
+                    std::bind_front(&MerchantScanner::finish_read, shared_from_this(), scan));
   }
 
   void finish_read(const SharedScan& scan, const Result<query::ReadResult>& read) {
     result_.read_status.Update(read.status());
-    if (read.ok() && read->coverage.is_partial())
-      result_.read_status.Update(absl::UnavailableError("not every partition answered in time"));
     if (has_failed()) return end_scan();
     scan->read_position = read->coverage.read_position;
     scan->images = read->images;
@@ -128,6 +117,26 @@ class MerchantScanner : public std::enable_shared_from_this<MerchantScanner> {
 };
 
 }  // namespace
+
+void start_scan_read(const Call& call, const pb::ListOperation& list, LogPosition min_position,
+                     Deadline deadline,
+                     std::function<void(const Result<query::ReadResult>&)> done) {
+  pb::ReadRequest request;
+  request.set_client_id(call.client_id);
+  *request.mutable_list() = list;
+  auto finish_read = [done = std::move(done)](const Result<query::ReadResult>& read) {
+    if (!read.ok() || !read->coverage.is_partial()) return done(read);
+    done(absl::UnavailableError("not every partition answered in time"));
+  };
+  const Clock::time_point now = Clock::now();
+  // A read can end inside start_read, so its result is posted.
+  call.worker->reads.start_read(
+      {.request = std::move(request),
+       .min_position = min_position,
+       .received_at = now,
+       .timeout = std::max<Clock::duration>(deadline - now, std::chrono::milliseconds(1))},
+      call.bind_to_loop(std::move(finish_read)));
+}
 
 void scan_merchants(const Call& call, const pb::AppendResponse& rejection,
                     const log_client::AppendOptions& options,

@@ -13,6 +13,10 @@ struct ScanResult {
   std::size_t page_count = 0;  // That the log has accepted. The next attempt continues after them.
 };
 
+// Calls `done` on the call's loop, and never inside this call. A partial result is an error.
+void start_scan_read(const Call& call, const pb::ListOperation& list, LogPosition min_position,
+                     Deadline deadline, std::function<void(const Result<query::ReadResult>&)> done);
+
 // `rejection` has APPEND_OUTCOME_SCAN_REQUIRED. Appends with the deadline and the authorization of
 // `options`. Calls `done` on the call's loop, and sends no response.
 void scan_merchants(const Call& call, const pb::AppendResponse& rejection,

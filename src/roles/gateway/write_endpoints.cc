@@ -1,7 +1,10 @@
+#include <set>
+
 #include "cluster/manifest/feature_level.h"
 #include "cluster/record/kept_images.h"
 #include "cluster/record/versions.h"
 #include "roles/gateway/endpoints.h"
+#include "roles/gateway/erasure_scanner.h"
 #include "roles/gateway/image_comparison.h"
 #include "roles/gateway/merchant_scanner.h"
 #include "roles/gateway/product_lookup.h"
@@ -113,8 +116,10 @@ struct Submission {
   Call call;
   std::uint64_t request_fingerprint;
   Deadline deadline;
+  bool is_erasure;
   bool has_scanned = false;
   std::size_t page_count = 0;  // See ScanResult.
+  std::optional<pb::ErasureCheck> erasure_check = std::nullopt;
 };
 
 log_client::AppendOptions make_append_options(const Submission& submission) {
@@ -124,7 +129,8 @@ log_client::AppendOptions make_append_options(const Submission& submission) {
           .request_fingerprint = submission.request_fingerprint,
           .deadline = submission.deadline,
           .authorize = std::bind_front(&ClusterState::authorize_write,
-                                       &call.worker->services.cluster, call.client_id)};
+                                       &call.worker->services.cluster, call.client_id),
+          .erasure_check = submission.erasure_check};
 }
 
 void submit_write(const Submission& submission, pb::Write write);
@@ -157,9 +163,12 @@ void send_unfinished_deletion(const Submission& submission, std::string_view cod
     return submission.call.send_response(make_unauthenticated_response(get_message(error)));
   submission.call.send_error(
       503, submission.page_count > 0 ? "deletion_in_progress" : code,
-      "versions: a higher one has saved images of a merchant, and not all of the others are "
-      "deleted yet; send the request again to continue: " +
-          get_message(error));
+      fmt::format("{}; send the request again to continue: {}",
+                  submission.is_erasure
+                      ? "merchant_ids: not all of their products are erased yet"
+                      : "versions: a higher one has saved images of a merchant, and not all of the "
+                        "others are deleted yet",
+                  get_message(error)));
 }
 
 void resubmit_after_scan(Submission submission, const pb::Write& deletion,
@@ -169,24 +178,33 @@ void resubmit_after_scan(Submission submission, const pb::Write& deletion,
                                     absl::UnavailableError("the request has timed out"));
   }
   submission.has_scanned = true;
-  auto resubmit = [submission, deletion](const ScanResult& result) mutable {
+  auto resubmit = [submission, deletion](
+                      const ScanResult& result,
+                      std::optional<pb::ErasureCheck> check = std::nullopt) mutable {
     submission.page_count += result.page_count;
+    submission.erasure_check = std::move(check);
     if (!result.append_status.ok())
       return send_unfinished_deletion(submission, "log_unavailable", result.append_status);
     if (!result.read_status.ok())
       return send_unfinished_deletion(submission, "incomplete_coverage", result.read_status);
     submit_write(submission, deletion);
   };
-  scan_merchants(submission.call, rejection, make_append_options(submission), std::move(resubmit));
+  const log_client::AppendOptions options = make_append_options(submission);
+  if (!deletion.has_erase())
+    return scan_merchants(submission.call, rejection, options, std::move(resubmit));
+  scan_erased_merchants(submission.call, deletion.erase(), rejection.last_position(), options,
+                        std::move(resubmit));
 }
 
-// Returns false if `response` is the result of the versioned deletion of images or merchants.
+// Returns false if `response` is the result of the versioned deletion or the erasure.
 bool continue_deletion(const Submission& submission, const pb::Write& deletion,
                        const pb::AppendResponse& response) {
-  if (response.outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN && !deletion.has_product_owners()) {
-    resubmit_with_product_owners(submission, deletion, response.last_position());
-  } else if (response.outcome() == pb::APPEND_OUTCOME_SCAN_REQUIRED) {
+  const bool needs_products = response.outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN;
+  if (response.outcome() == pb::APPEND_OUTCOME_SCAN_REQUIRED ||
+      (needs_products && deletion.has_erase())) {
     resubmit_after_scan(submission, deletion, response);
+  } else if (needs_products && !deletion.has_product_owners()) {
+    resubmit_with_product_owners(submission, deletion, response.last_position());
   } else if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED && submission.has_scanned) {
     send_unfinished_deletion(submission, "log_unavailable",
                              absl::UnavailableError(response.message()));
@@ -227,14 +245,22 @@ void submit_with_kept_images(const Submission& submission, pb::Write replacement
                         std::move(submit));
 }
 
-bool is_versioned_deletion(const pb::Write& write) {
-  return !write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants());
+bool may_need_catalog_read(const pb::Write& write) {
+  return write.has_erase() ||
+         (!write.versions().empty() && (write.has_delete_images() || write.has_delete_merchants()));
+}
+
+void add_checked_products(const pb::ErasureCheck& check, pb::Erasure& erasure) {
+  const std::set<ProductId> named_ids(erasure.product_ids().begin(), erasure.product_ids().end());
+  for (const ProductId id : check.items().product_ids()) {
+    if (!named_ids.contains(id)) erasure.add_product_ids(id);
+  }
 }
 
 // Returns false if `response` is the result of `write`.
 bool continue_write(const Submission& submission, const pb::Write& write,
                     const pb::AppendResponse& response) {
-  if (is_versioned_deletion(write)) return continue_deletion(submission, write, response);
+  if (may_need_catalog_read(write)) return continue_deletion(submission, write, response);
   if (response.outcome() == pb::APPEND_OUTCOME_SCHEMA_OUTDATED) {
     encode_request_again(submission, response.last_position());
   } else if (response.outcome() == pb::APPEND_OUTCOME_IMAGES_CHANGED) {
@@ -252,10 +278,12 @@ bool continue_write(const Submission& submission, const pb::Write& write,
 void submit_write(const Submission& submission, pb::Write write) {
   WriteSummary summary = summarize_write(write);
   std::optional<pb::Write> copy;  // Of a write that may need another append.
-  if (is_versioned_deletion(write) || write.upload_images().has_kept_images() ||
+  if (may_need_catalog_read(write) || write.upload_images().has_kept_images() ||
       !write.new_tags().empty()) {
     copy = write;
   }
+  if (submission.erasure_check)
+    add_checked_products(*submission.erasure_check, *write.mutable_erase());
   submission.call.worker->appends.append(
       std::move(write), make_append_options(submission),
       [submission, summary = std::move(summary),
@@ -284,7 +312,7 @@ void append_write(const Call& call,
   if (attributes != nullptr) *write.mutable_new_tags() = attributes->get_new_tags();
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
-  const Submission submission{call, request_fingerprint, *deadline};
+  const Submission submission{call, request_fingerprint, *deadline, write.has_erase()};
   if (!write.upload_images().has_kept_images()) return submit_write(submission, std::move(write));
   if (call.check_feature("keep_unchanged", manifest::kAttributeLevel))
     submit_with_kept_images(submission, std::move(write), /*min_position=*/0);

@@ -5,7 +5,7 @@
 namespace kestrel::log {
 
 void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::string> done,
-                                   bool is_urgent) {
+                                   bool is_urgent, Precondition precondition) {
   const std::lock_guard lock(mutex_);
   // More writers than a steady batch has.
   if (unanswered_count_++ >= previous_size_ && repeat_count_ >= kSteadyBatchCount)
@@ -13,7 +13,7 @@ void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::strin
   last_added_at_ = Clock::now();
   if (batch_.empty()) first_added_at_ = last_added_at_;
   batch_bytes_ += command.size();
-  batch_.push_back({std::move(command), std::move(done)});
+  batch_.push_back({std::move(command), std::move(done), std::move(precondition)});
   if (is_complete_) return;
   is_complete_ = is_urgent || is_batch_complete();
   if (is_complete_ || batch_.size() == 1) loop_.post_task([this] { check_batch(); });
@@ -46,10 +46,13 @@ void ProposalBatcher::check_batch() {
 
 void ProposalBatcher::propose_batch(std::vector<Proposal> batch) {
   for (Proposal& proposal : batch) {
-    propose_(std::move(proposal.command), [this, done = std::move(proposal.done)](auto result) {
+    auto finish_proposal = [this, done = std::move(proposal.done)](Result<std::string> result) {
       --unanswered_count_;
       done(std::move(result));
-    });
+    };
+    const Status status = proposal.precondition ? proposal.precondition() : Status();
+    status.ok() ? propose_(std::move(proposal.command), std::move(finish_proposal))
+                : finish_proposal(status);
   }
 }
 

@@ -27,12 +27,15 @@ struct BatchLimits {
 class ProposalBatcher {
  public:
   using Proposer = std::function<void(std::string command, rpc::Callback<std::string> done)>;
+  // Runs on the loop, after the earlier proposals were passed on and before any later one is.
+  using Precondition = std::function<Status()>;
 
   ProposalBatcher(rpc::EventLoop& loop, BatchLimits limits, Proposer propose)
       : loop_(loop), limits_(limits), propose_(std::move(propose)) {}
 
-  // An urgent proposal ends its batch.
-  void add_proposal(std::string command, rpc::Callback<std::string> done, bool is_urgent = false);
+  // An urgent proposal ends its batch. If `precondition` fails, `done` gets its error instead.
+  void add_proposal(std::string command, rpc::Callback<std::string> done, bool is_urgent = false,
+                    Precondition precondition = nullptr);
 
  private:
   // This many batches of one size reveal the number of writers.
@@ -43,6 +46,7 @@ class ProposalBatcher {
   struct Proposal {
     std::string command;
     rpc::Callback<std::string> done;
+    Precondition precondition;
   };
 
   // Requires mutex_.

@@ -61,6 +61,18 @@ TEST_F(ProposalBatcherTest, ConcurrentProposalsWaitForASizeLimit) {
   EXPECT_EQ(add_proposals("e", 5), "abcdeeeee");
 }
 
+TEST_F(ProposalBatcherTest, PreconditionFollowsTheEarlierProposalsAndCanRefuse) {
+  start_batcher({.max_gap = 1h, .max_delay = 1h, .max_count = 3});
+  add_proposals("a");
+  add_proposals("b");
+  Status result;
+  batcher->add_proposal(
+      "c", [&](const auto& response) { result = response.status(); }, /*is_urgent=*/false,
+      [&] { return absl::AbortedError(commands); });
+  EXPECT_EQ(add_proposals("d"), "abd");
+  EXPECT_EQ(result, absl::AbortedError("ab"));
+}
+
 TEST_F(ProposalBatcherTest, UrgentProposalEndsABatch) {
   start_batcher({.max_gap = 1h, .max_delay = 1h});
   add_proposals("a");

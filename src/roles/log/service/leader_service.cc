@@ -202,6 +202,8 @@ void LeaderService::append_write(pb::AppendRequest request,
           summary, request.write(), replica_.get_status().is_disk_low, get_supported_level)) {
     return refuse_write(request.identity(), *rejection, respond);
   }
+  if (const auto rejection = check_erased_products(summary.state, request))
+    return refuse_write(request.identity(), *rejection, respond);
   respond = pending_writes_.add_attempt(request.identity(), std::move(respond));
   if (!respond) return;
   if (const auto rejection = check_table_capacity(summary, request))
@@ -267,6 +269,20 @@ void LeaderService::reserve_rule_memory(pb::AppendRequest request,
   refuse_write(identity, make_rejection(outcome, get_message(status)), respond);
 }
 
+rpc::Callback<pb::AppendResponse> LeaderService::track_upload(
+    const pb::ImageUpload& upload, rpc::Callback<pb::AppendResponse> respond) {
+  return [this, id = erasure_guard_.begin_upload(upload),
+          respond = std::move(respond)](Result<pb::AppendResponse> response) {
+    erasure_guard_.finish_upload(id, state_machine_.get_summary().state.position);
+    respond(std::move(response));
+  };
+}
+
+Status LeaderService::verify_erasure_check(const pb::ErasureCheck& check) const {
+  if (erasure_guard_.is_current(check, replica_.get_status().term)) return {};
+  return make_error(StatusCode::kAborted, "read_position={} is outdated", check.read_position());
+}
+
 void LeaderService::submit_write(pb::AppendRequest request,
                                  rpc::Callback<pb::AppendResponse> respond) {
   const Deadline deadline = clock_.get_deadline(request);
@@ -282,19 +298,25 @@ void LeaderService::submit_write(pb::AppendRequest request,
         "the rest of the hot tier is reserved for other keys until a handoff completes");
     return refuse_write(request.identity(), rejection, respond);
   }
-  pb::LogCommand command;
-  *command.mutable_identity() = request.identity();
-  *command.mutable_write() = std::move(*request.mutable_write());
-  std::string bytes = command.SerializeAsString();
+  if (request.write().has_upload_images())
+    respond = track_upload(request.write().upload_images(), std::move(respond));
+  pb::LogCommand message;
+  *message.mutable_identity() = request.identity();
+  *message.mutable_write() = std::move(*request.mutable_write());
+  Command command{message.SerializeAsString()};
+  if (request.has_erasure_check()) {
+    command.precondition =
+        std::bind_front(&LeaderService::verify_erasure_check, this, request.erasure_check());
+  }
   if (pacer_.try_admit_write(cost, Clock::now()))
-    return propose_write(std::move(bytes), request.identity(), cost, std::move(respond));
+    return propose_write(std::move(command), request.identity(), cost, std::move(respond));
   replica_loop_.post_task([this, cost, deadline, identity = request.identity(),
-                           bytes = std::move(bytes), respond = std::move(respond)]() mutable {
-    queue_write(std::move(bytes), identity, cost, deadline, std::move(respond));
+                           command = std::move(command), respond = std::move(respond)]() mutable {
+    queue_write(std::move(command), identity, cost, deadline, std::move(respond));
   });
 }
 
-void LeaderService::queue_write(std::string command, const pb::AppendIdentity& identity,
+void LeaderService::queue_write(Command command, const pb::AppendIdentity& identity,
                                 const WriteCost& cost, Deadline deadline,
                                 rpc::Callback<pb::AppendResponse> respond) {
   const pb::AppendResponse rejection = make_rejection(
@@ -302,11 +324,11 @@ void LeaderService::queue_write(std::string command, const pb::AppendIdentity& i
   // The retry of a decided write costs the nodes nothing, so it does not wait for them.
   if (state_machine_.find_earlier_response(identity))
     return respond_without_entry(identity, rejection, /*may_wait=*/false, respond);
-  auto decide = [this, cost, deadline, identity, rejection, bytes = std::move(command),
+  auto decide = [this, cost, deadline, identity, rejection, command = std::move(command),
                  respond = std::move(respond)](bool is_admitted) mutable {
     if (!is_admitted) return refuse_write(identity, rejection, respond);
     if (Clock::now() <= deadline)
-      return propose_write(std::move(bytes), identity, cost, std::move(respond));
+      return propose_write(std::move(command), identity, cost, std::move(respond));
     pacer_.finish_write(cost, state_machine_.get_summary().state.position, Clock::now());
     refuse_write(identity, make_expired_rejection(), respond);
   };
@@ -323,7 +345,7 @@ void LeaderService::schedule_pacing() {
   });
 }
 
-void LeaderService::propose_write(std::string command, const pb::AppendIdentity& identity,
+void LeaderService::propose_write(Command command, const pb::AppendIdentity& identity,
                                   const WriteCost& cost,
                                   rpc::Callback<pb::AppendResponse> respond) {
   auto finish_append = [this, identity, cost,
@@ -334,13 +356,23 @@ void LeaderService::propose_write(std::string command, const pb::AppendIdentity&
                                                              : pb::APPEND_OUTCOME_UPLOAD_LIMIT;
       return refuse_write(identity, make_rejection(outcome, get_message(result.status())), respond);
     }
+    if (absl::IsAborted(result.status()))
+      return refuse_write(identity, make_products_unknown_rejection(), respond);
     if (!result.ok()) return respond(result.status());
     pb::AppendResponse response;
     response.ParseFromString(*result);
     respond(std::move(response));
   };
   // Manifest updates have no work. While one waits, the next would be based on an old version.
-  batcher_.add_proposal(std::move(command), std::move(finish_append), /*is_urgent=*/cost.work == 0);
+  batcher_.add_proposal(std::move(command.bytes), std::move(finish_append),
+                        /*is_urgent=*/cost.work == 0, std::move(command.precondition));
+}
+
+pb::AppendResponse LeaderService::request_erasure_check() {
+  pb::AppendResponse rejection = make_products_unknown_rejection();
+  rejection.set_last_position(state_machine_.get_summary().state.position);
+  erasure_guard_.observe_term(replica_.get_status().term, rejection.last_position());
+  return rejection;
 }
 
 // Writes nothing, so retries cannot use up the space that deletes need.
@@ -359,6 +391,8 @@ void LeaderService::respond_without_entry(const pb::AppendIdentity& identity,
   auto finish_read = [=, this](const Result<ReadConfirmation>& confirmation) {
     if (!confirmation.ok()) return respond(confirmation.status());
     std::optional<pb::AppendResponse> response = state_machine_.find_earlier_response(identity);
+    if (!response && fallback.outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN)
+      return respond(request_erasure_check());
     if (!response) return respond(fallback);
     response->set_log_time_ms(confirmation->time_ms);
     response->set_entry_index(confirmation->index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/log/admission/erasure_guard.h"
 #include "roles/log/admission/pending_writes.h"
 #include "roles/log/admission/proposal_batcher.h"
 #include "roles/log/admission/rule_budget.h"
@@ -24,6 +25,11 @@ class LeaderService {
                 store::ObjectStore& store);
 
  private:
+  struct Command {
+    std::string bytes;
+    ProposalBatcher::Precondition precondition = nullptr;
+  };
+
   void add_confirmed_handlers(rpc::Server& server);
   void add_membership_handlers(rpc::Server& server);
   // Registers handler(request, confirmation, state, respond), which runs after a quorum round.
@@ -36,14 +42,21 @@ class LeaderService {
                       const rpc::Callback<pb::AppendResponse>& respond);
   void reserve_rule_memory(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond,
                            std::optional<std::int64_t> exact_growth_bytes = std::nullopt);
+  // Returns the callback that the caller must use instead of `respond`.
+  rpc::Callback<pb::AppendResponse> track_upload(const pb::ImageUpload& upload,
+                                                 rpc::Callback<pb::AppendResponse> respond);
+  // Returns kAborted if `check` is outdated.
+  Status verify_erasure_check(const pb::ErasureCheck& check) const;
   void submit_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
   // Requires the replica's loop.
-  void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
+  void queue_write(Command command, const pb::AppendIdentity& identity, const WriteCost& cost,
                    Deadline deadline, rpc::Callback<pb::AppendResponse> respond);
   void schedule_pacing();
   void schedule_idle_command();
-  void propose_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
+  void propose_write(Command command, const pb::AppendIdentity& identity, const WriteCost& cost,
                      rpc::Callback<pb::AppendResponse> respond);
+  // Returns the rejection with the position to read at. Requires a confirmed read.
+  pb::AppendResponse request_erasure_check();
   void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
                     const rpc::Callback<pb::AppendResponse>& respond);
   // Responds with the outcome that the log remembers for `identity`, or else with `fallback`.
@@ -64,6 +77,7 @@ class LeaderService {
   WritePacer pacer_;
   RuleBudget rule_budget_;
   PendingWrites pending_writes_;
+  ErasureGuard erasure_guard_;
   bool is_pacing_scheduled_ = false;  // Used only on the replica's loop.
   NodeTable nodes_;
   SlowLeaderMonitor slow_leader_monitor_{name_, credentials_, replica_};
