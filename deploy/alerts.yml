@@ -211,6 +211,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The last backup is {{ $value | humanizeDuration }} old."
+      - alert: KestrelErasureOverdue
+        expr: >
+          max(kestrel_oldest_erasure_age_seconds)
+          > max(kestrel_erasure_batch_interval_seconds) + 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An erasure has run for {{ $value | humanizeDuration }}. See `remaining` in /v1/status."
       - alert: KestrelDiskSpaceLow
         expr: max by (node) (kestrel_node_disk_free_bytes) < 10e9
         for: 5m

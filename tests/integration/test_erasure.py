@@ -19,6 +19,7 @@ from tests.integration.scenarios import assert_found
 from tests.integration.test_backup import prepare_empty_cluster, prepare_restored_cluster
 from tests.integration.test_incremental_backup import add_backup
 from tests.integration.test_log_expiry import start_expiring_cluster, wait_for_expiry
+from tests.integration.test_metrics import scrape_metrics
 from tests.integration.test_s3_policies import create_credentials, read_statements
 from tests.integration.test_site_loss import lose_site, wait_for_metric
 
@@ -135,8 +136,13 @@ def test_dead_node_is_listed_until_it_is_removed(start_cluster):
     progress = gateway.get_status()["erasures"]
     assert (progress["running"], progress["oldest"]["id"]) == (1, erasure_id)
     assert "node cold-2: " in cluster.run_cli("status")
+    metrics = scrape_metrics(gateway)
+    # The redaction has begun, which takes 5 s.
+    assert 4 < metrics["oldest_erasure_age_seconds"] < 600
+    assert 0 < metrics["erasure_batch_interval_seconds"] < 1
     cluster.run_cli("node", "remove", "cold-2")
     catalog.wait_until_done(gateway, erasure_id)
+    wait_until(lambda: scrape_metrics(gateway)["oldest_erasure_age_seconds"] == 0, "an age of 0")
     catalog.assert_rest_is_served(cluster)
 
 

@@ -85,6 +85,14 @@ CASES = {
         make_gateway_views("kestrel_role_ready_nodes", 'role="hot"', 2, 0),
     ),
     "BackupOld": (300, "", {"kestrel_last_backup_age_seconds": make_gauge(86400, 3 * 86400)}),
+    "ErasureOverdue": (
+        300,
+        "",
+        {
+            "kestrel_oldest_erasure_age_seconds": make_gauge(170_000, 175_000),
+            "kestrel_erasure_batch_interval_seconds": make_gauge(86_000, 86_000),
+        },
+    ),
     "StoreError": (120, "", {'kestrel_problems{code="store_error"}': make_gauge(0, 1)}),
     "DataCorrupt": (60, "", {'kestrel_problems{code="corruption"}': make_gauge(0, 1)}),
     "ZoneImbalance": (1800, "", {'kestrel_problems{code="zone_imbalance"}': make_gauge(0, 1)}),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/status.h"
@@ -10,6 +11,11 @@
 namespace kestrel::log_client {
 
 using ErasureRequests = google::protobuf::RepeatedPtrField<pb::ErasureRequest>;
+
+// Returns the first request after `position`, or the end.
+inline auto find_next_erasure(const ErasureRequests& requests, LogPosition position) {
+  return std::ranges::upper_bound(requests, position, {}, &pb::ErasureRequest::position);
+}
 
 // The manifest, rules and attributes after the record that ends at `position`. Cheap to copy. The
 // pointers change only when a record changes what they point to. `rules` and `merchant_values` are

@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "cluster/manifest/expiry.h"
+#include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 
 namespace kestrel::manifest {
 namespace {
+
+// A batch rebuilds every row. 3B rows then have at most one batch a day.
+constexpr std::uint64_t kRowsPerBatchIntervalMs = 35;
 
 bool reads_uploads_from_log(const pb::Task& task) {
   if (task.has_shuffle()) {
@@ -27,6 +31,15 @@ LogPosition find_reflected_position(const pb::Task& task) {
 }
 
 }  // namespace
+
+TimeMs compute_batch_interval_ms(const pb::Manifest& manifest) {
+  std::uint64_t row_count = 0;
+  for (const Tier tier : kTiers) {
+    for (const pb::Partition& partition : get_layout(manifest, tier).partitions())
+      row_count += count_built_rows(partition);
+  }
+  return static_cast<TimeMs>(row_count / kRowsPerBatchIntervalMs);
+}
 
 bool reflects_position(const pb::Job& job, LogPosition position) {
   return std::ranges::all_of(

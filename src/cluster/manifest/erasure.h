@@ -6,6 +6,9 @@
 
 namespace kestrel::manifest {
 
+// Returns the least time between the starts of two batches of erasures.
+TimeMs compute_batch_interval_ms(const pb::Manifest& manifest);
+
 // Whether all that the job reads, has built or will build lacks the rows that were deleted up to
 // `position`.
 bool reflects_position(const pb::Job& job, LogPosition position);

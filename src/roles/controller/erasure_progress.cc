@@ -1,6 +1,6 @@
 #include "roles/controller/erasure_progress.h"
 
-#include "cluster/manifest/layout.h"
+#include "cluster/manifest/erasure.h"
 #include "cluster/manifest/retention.h"
 
 namespace kestrel::controller {
@@ -8,26 +8,14 @@ namespace {
 
 // No read may precede an erasure whose records are redacted. Gateways lag by at most 4 s.
 constexpr TimeMs kMinRedactionDelayMs = 5000;
-// A batch rebuilds every row. 3B rows then have at most one batch a day.
-constexpr std::uint64_t kRowsPerBatchIntervalMs = 35;
 // The erasure of a large merchant is a series of requests, which should share a batch. So a batch
 // follows its first request by this part of the interval.
 constexpr TimeMs kBatchDelayDivisor = 100;
 
-TimeMs compute_batch_interval_ms(const pb::Manifest& manifest) {
-  std::uint64_t row_count = 0;
-  for (const Tier tier : kTiers) {
-    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions())
-      row_count += manifest::count_built_rows(partition);
-  }
-  return static_cast<TimeMs>(row_count / kRowsPerBatchIntervalMs);
-}
-
 void start_batch(const log_client::ErasureRequests& requests, TimeMs time_ms, pb::Manifest& next) {
   pb::ErasureProgress& progress = *next.mutable_erasure();
-  const auto oldest = std::ranges::upper_bound(requests, progress.batch_position(), {},
-                                               &pb::ErasureRequest::position);
-  const TimeMs interval_ms = compute_batch_interval_ms(next);
+  const auto oldest = log_client::find_next_erasure(requests, progress.batch_position());
+  const TimeMs interval_ms = manifest::compute_batch_interval_ms(next);
   if (oldest == requests.end() || progress.rebuilt_position() < progress.batch_position() ||
       time_ms < progress.batch_time_ms() + interval_ms) {
     return;

@@ -55,8 +55,8 @@ void handle_get_erasure(const Call& call) {
 void write_erasure_progress(const Services& services, const summary::ErasureView& view,
                             http::JsonWriter& writer) {
   const auto erasures = services.cluster.get_erasures();
-  const auto oldest = std::ranges::upper_bound(*erasures, view.manifest.erasure().done_position(),
-                                               {}, &pb::ErasureRequest::position);
+  const auto oldest =
+      log_client::find_next_erasure(*erasures, view.manifest.erasure().done_position());
   writer.begin_object().add_key("running").add_number(erasures->end() - oldest);
   if (oldest != erasures->end()) {
     writer.add_key("oldest_requested_at").add_time(oldest->time_ms());

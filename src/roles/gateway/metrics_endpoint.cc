@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <prometheus/text_serializer.h>
 
+#include "cluster/manifest/erasure.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
 #include "cluster/summary/health.h"
@@ -67,6 +68,17 @@ void add_manifest_samples(const pb::Manifest& manifest, std::uint64_t uploaded_i
                     "Images that the hot tier can hold.");
   output.add_sample("hot_headroom_images", limit - std::min(limit, uploaded_image_count),
                     "Images that can be uploaded before uploads get 429.");
+}
+
+void add_erasure_samples(const pb::Manifest& manifest, const log_client::ErasureRequests& requests,
+                         Exposition& output) {
+  const auto oldest = log_client::find_next_erasure(requests, manifest.erasure().done_position());
+  const TimeMs age_ms = oldest == requests.end() ? 0 : get_wall_time_ms() - oldest->time_ms();
+  output.add_sample("oldest_erasure_age_seconds", std::max<TimeMs>(age_ms, 0) / 1000.0,
+                    "Age of the oldest erasure that is not done, or 0.");
+  output.add_sample("erasure_batch_interval_seconds",
+                    manifest::compute_batch_interval_ms(manifest) / 1000.0,
+                    "Least time between two batches of erasures.");
 }
 
 void add_node_samples(const pb::NodeStatus& node, Exposition& output) {
@@ -189,6 +201,7 @@ http::Response render_metrics(const Services& services, Deadline deadline) {
   bool is_healthy = false;
   if (const auto topology = services.cluster.get_topology()) {
     add_manifest_samples(topology->manifest, services.cluster.get_uploaded_image_count(), output);
+    add_erasure_samples(topology->manifest, *services.cluster.get_erasures(), output);
     is_healthy = cluster.ok() && add_cluster_samples(*cluster, *topology, services, output);
   }
   output.add_sample("healthy", is_healthy, "1 if /v1/status lists no problem.");
