@@ -1,6 +1,7 @@
 """A converted Parquet data set must import as the same rows in JSON Lines do."""
 
 import json
+import signal
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
@@ -18,10 +19,12 @@ from kestrel_search.parquet.__main__ import main
 from tests.integration.test_import_files import check_files, write_json_lines
 from tests.integration.test_keep_unchanged import get_image
 
+ENVIRONMENT = {"PYTHONPATH": Path(kestrel_search.__file__).parents[1]}
 ROW_COUNT = 60
 TYPES = {"price": "integer", "in_stock": "boolean", "colors": "tags"}
 DECLARATIONS = [word for item in TYPES.items() for word in ("--attribute", *item)]
 TAGS = ["red", 'a"b\\', "é,;\n", "NULL"]
+UUID = "0d5c1a52-7d0e-4c0b-9a43-5f1d2b6e8c11"
 VECTORS = np.random.default_rng(1).normal(size=(ROW_COUNT, 64)).astype(np.float32)
 ROWS = [
     {
@@ -172,6 +175,7 @@ def replace_row(name, value, convert=lambda value: value):
         (replace_row("product_id", None), "row 40: product_id: None is missing"),
         (replace_row("product_id", -1), "row 40: product_id: -1; expected an unsigned"),
         (replace_row("product_id", "007", str), "row 40: product_id: '007' has a leading zero"),
+        (replace_row("product_id", str(2**128 + 5), str), "row 40: product_id: '3402"),
         (replace_row("product_id", 2.0**53), "may have been rounded"),
         (replace_row("product_id", 1.5), "row 40: product_id: 1.5"),
         (replace_row("category_id", 65_536), "row 40: category_id: 65536"),
@@ -199,6 +203,8 @@ def test_invalid_column_is_named_and_leaves_no_file(columns, expected_message):
         ("merchant_id=1/merchant_id=2/part-1.parquet", "several values of merchant_id"),
         ("_delta_log/0.json", "Delta Lake"),
         ("metadata/1.metadata.json", "Iceberg"),
+        (f"data/00000-0-{UUID}.parquet", "Iceberg"),
+        (f"ducklake-{UUID}.parquet", "DuckLake"),
         ("_temporary/0/part-1.parquet", "has not finished"),
     ],
 )
@@ -206,6 +212,57 @@ def test_directory_that_may_hide_rows_is_refused(path, expected_message):
     for name in ("part-0.parquet", path):
         write_file(Path("input", name), make_table())
     assert_refused(expected_message)
+
+
+@pytest.mark.parametrize("target", ["table/2026", "table/2026/part-0.parquet"])
+def test_link_into_a_table_is_refused(target):
+    write_file(Path("table/2026/part-0.parquet"), make_table())
+    Path("input").mkdir()
+    Path("input/link").symlink_to(Path(target).resolve())
+    assert_same_rows()
+    Path("table/_delta_log").mkdir()
+    with pytest.raises(SystemExit, match="Delta Lake"):
+        main(["input", "--output", "other", *DECLARATIONS])
+
+
+@pytest.mark.parametrize("cause", ["failed job", "failed task", "overwritten"])
+def test_databricks_file_that_is_not_current_is_refused(cause):
+    current_name = f"part-00000-tid-22-{UUID}-1-1-c000.snappy.parquet"
+    other_name = f"part-00001-tid-{22 if cause == 'failed task' else 11}-{UUID}-2-1-c000.parquet"
+    for name in (current_name, other_name):
+        write_file(Path("input", name), make_table())
+    commit = {"added": [current_name], "removed": [other_name] * (cause == "overwritten")}
+    Path("input/_committed_22").write_text(json.dumps(commit))
+    Path("input/_started_22").touch()
+    if cause == "failed job":
+        Path("input/_started_11").touch()
+    assert_refused(f"{other_name}: Databricks")
+    Path("input", other_name).unlink()
+    assert_same_rows()
+
+
+def test_existing_output_directory_is_not_replaced():
+    """It may be a mount point or the working directory, or its parent may be read-only."""
+    write_file(Path("input"), make_table())
+    Path("output").mkdir()
+    inode = Path("output").stat().st_ino
+    assert_same_rows()
+    assert Path("output").stat().st_ino == inode
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_leaves_no_file(signal_number):
+    write_file(Path("input"), make_table())
+    program = f"""
+import signal
+from kestrel_search.parquet import __main__, writer
+writer.csv.write_csv = lambda *arguments: signal.raise_signal({signal_number})
+__main__.main(["input", "--output", "output", "--ignore-other-fields"])
+"""
+    command = [sys.executable, "-c", program]
+    result = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (1, "error: interrupted; nothing was written\n")
+    assert [path.name for path in Path().iterdir()] == ["input"]
 
 
 def test_truncated_file_is_refused():
@@ -233,7 +290,6 @@ from kestrel_search.parquet.__main__ import main
 main(["input", "--output", "output"])
 print(pyarrow.default_memory_pool().max_memory())
 """
-    environment = {"PYTHONPATH": Path(kestrel_search.__file__).parents[1]}
-    output = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
+    output = subprocess.check_output([sys.executable, "-c", program], env=ENVIRONMENT, text=True)
     assert int(output.split()[-1]) < components.nbytes / 2
     assert np.array_equal(np.load("output/part-000000.npy").ravel(), components)

@@ -2,8 +2,8 @@
 
 import argparse
 import shlex
+import signal
 import sys
-import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -17,7 +17,7 @@ except ImportError:
 from .field_mapping import FieldMapping
 from .input_paths import list_files
 from .reader import Converter, InputFile, make_converters
-from .writer import Batch, write_pairs
+from .writer import Batch, stage_files, write_pairs
 
 MAX_DECIMAL_PLACES = 9
 PROGRESS_INTERVAL_S = 10
@@ -146,13 +146,9 @@ def convert_data_sets(arguments: argparse.Namespace) -> None:
     if row_count == 0:
         raise ValueError("the files have no rows")
 
-    # The files appear together, so that an interrupted conversion cannot be imported.
-    output.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=f".{output.name}-", dir=output.parent) as temporary:
-        (directory := Path(temporary, "output")).mkdir()
-        converters = make_converters(mapping, digit_counts, arguments.signed_ids)
+    converters = make_converters(mapping, digit_counts, arguments.signed_ids)
+    with stage_files(output) as directory:
         pair_count = write_pairs(read_files(files, converters), directory)
-        directory.rename(output)
 
     names = {name for file in files for name in file.names}
     if ignored_names := sorted(name for name in names if not mapping.list_fields(name)):
@@ -164,10 +160,15 @@ def convert_data_sets(arguments: argparse.Namespace) -> None:
 
 
 def main(arguments: Sequence[str] | None = None) -> None:
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         convert_data_sets(parse_arguments(arguments))
     except (OSError, ValueError) as error:
         sys.exit(f"error: {error}; nothing was written")
+    except KeyboardInterrupt:
+        sys.exit("error: interrupted; nothing was written")
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
 
 
 if __name__ == "__main__":

@@ -39,6 +39,8 @@ def convert_integers(column: pa.Array, result_type: pa.DataType, digit_count: in
         column = column.cast(pa.string())
     elif not (_is_number(column.type) or column.type in (pa.string(), pa.null())):
         raise ValueError("is not a number")
+    elif column.type == pa.string():  # Arrow parses a decimal modulo 2^128.
+        _require(pc.less(pc.abs(column.cast(pa.float64())), 2.0**65), "is out of range")
     if not pa.types.is_integer(column.type) or digit_count > 0:
         scaled = column.cast(pa.decimal128(MAX_DECIMAL_DIGITS, digit_count))
         column = scaled.view(pa.decimal128(MAX_DECIMAL_DIGITS))

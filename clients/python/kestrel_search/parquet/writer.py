@@ -1,6 +1,8 @@
 """Writes batches of import fields as pairs of a .npy file and a CSV file."""
 
+import tempfile
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain, groupby
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,22 @@ from kestrel_search.encoding import DIMENSION
 FILE_ROW_COUNT = 1_000_000  # A pair ends with the batch that reaches it.
 
 Batch = dict[str, Any]  # An Arrow array for each field, and a numpy matrix for the vector.
+
+
+@contextmanager
+def stage_files(output_directory: Path) -> Iterator[Path]:
+    """Yield a directory whose files move to `output_directory` if the block succeeds."""
+    is_new = not output_directory.exists()
+    output_directory.mkdir(parents=True, exist_ok=True)
+    try:
+        with tempfile.TemporaryDirectory(prefix="incomplete-", dir=output_directory) as temporary:
+            yield Path(temporary)
+            # The import needs as many CSV files as matrices, so it refuses an interrupted move.
+            for path in sorted(Path(temporary).iterdir(), key=lambda path: path.suffix):
+                path.rename(output_directory / path.name)
+    finally:
+        if is_new and not any(output_directory.iterdir()):
+            output_directory.rmdir()
 
 
 def write_pairs(batches: Iterable[Batch], directory: Path) -> int:
