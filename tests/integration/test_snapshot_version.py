@@ -66,7 +66,7 @@ def test_version_applies_at_the_commit_or_never(cluster, tmp_path, options):
 def test_backup_and_export_hold_the_version(start_cluster, tmp_path):
     cluster = start_cluster()
     arguments = prepare_import(cluster, tmp_path)
-    cluster.run_cli(*arguments)
+    cluster.run_cli(*arguments[:-1])
     with pytest.raises(RuntimeError, match="without the snapshot version 200"):
         cluster.run_cli(*arguments[:-1], "--snapshot-version=200")
     cluster.run_cli(*arguments[:-1], "--snapshot-version=200", "--append")
@@ -80,6 +80,23 @@ def test_backup_and_export_hold_the_version(start_cluster, tmp_path):
         target.run_cli("import", "--export", tmp_path / "export", *options)
         assert_snapshot_version(target.gateway, 200)
         target.stop_cluster()
+
+
+def test_later_import_needs_the_same_version(cluster, tmp_path):
+    """The higher of two versions would make events stale that the older files do not reflect."""
+    cluster.run_cli(*prepare_import(cluster, tmp_path))
+    arguments = write_options(tmp_path, jsonl=[make_image(2)])
+    for option in ("--append", "--as-uploads"):
+        for version in (50, 200):
+            with pytest.raises(
+                RuntimeError, match="an earlier import has the snapshot version 100"
+            ):
+                cluster.run_cli(*arguments, option, f"--snapshot-version={version}")
+    assert_snapshot_version(cluster.gateway, 100)
+    cluster.run_cli(*arguments, "--append", "--snapshot-version=100")
+    body = {"product_ids": [1], "versions": [150]}
+    assert cluster.gateway.call_endpoint("POST", "/v1/products/delete", body)["stale_ids"] == []
+    assert set(list_images(cluster.gateway)) == {2}
 
 
 @pytest.mark.parametrize("options", [(), ("--as-uploads",)])

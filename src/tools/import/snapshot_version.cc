@@ -27,6 +27,19 @@ Result<LogPosition> add_committed_writes(log_client::LogClient& client, LogPosit
   return commit.commit_position();
 }
 
+// The higher of two versions would make events stale that the older files do not reflect.
+Status check_stored_version(const pb::Manifest& manifest, std::uint64_t snapshot_version) {
+  if (!manifest.has_snapshot_version() || manifest.snapshot_version() == snapshot_version)
+    return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "an earlier import has the snapshot version {0}. With the snapshot version {1}, the events "
+      "between the two would be stale for the items of the older files. Import files that reflect "
+      "at least event {0} without a snapshot version, and let the change feed deliver every later "
+      "event. No image was imported",
+      manifest.snapshot_version(), snapshot_version);
+}
+
 }  // namespace
 
 void SnapshotConflicts::add_version(const Item& item, std::uint64_t version) {
@@ -75,6 +88,8 @@ Status SnapshotConflicts::check_conflicts() const {
 
 Status check_snapshot_version(log_client::LogClient& client, std::uint64_t snapshot_version,
                               LogPosition after_position) {
+  ASSIGN_OR_RETURN(const auto state, client.get_manifest(make_deadline(kSnapshotLogTimeout)));
+  RETURN_IF_ERROR(check_stored_version(state.manifest(), snapshot_version));
   SnapshotConflicts conflicts(snapshot_version);
   RETURN_IF_ERROR(add_committed_writes(client, after_position, conflicts).status());
   return conflicts.check_conflicts();
@@ -85,14 +100,14 @@ Status store_snapshot_version(log_client::LogClient& client, std::uint64_t snaps
   SnapshotConflicts conflicts(snapshot_version);
   ASSIGN_OR_RETURN(after_position, add_committed_writes(client, after_position, conflicts));
   RETURN_IF_ERROR(conflicts.check_conflicts());
-  const auto raise_version = [&](pb::ManifestUpdate& update) {
+  const auto set_version = [&](pb::ManifestUpdate& update) -> Status {
     pb::Manifest& next = *update.mutable_manifest();
-    next.set_snapshot_version(std::max(next.snapshot_version(), snapshot_version));
+    RETURN_IF_ERROR(check_stored_version(next, snapshot_version));
+    next.set_snapshot_version(snapshot_version);
     return manifest::check_feature("a snapshot version", manifest::kRepeatedImportLevel,
                                    next.feature_level());
   };
-  RETURN_IF_ERROR(
-      client.update_manifest(raise_version, make_deadline(kSnapshotLogTimeout)).status());
+  RETURN_IF_ERROR(client.update_manifest(set_version, make_deadline(kSnapshotLogTimeout)).status());
   RETURN_IF_ERROR(add_committed_writes(client, after_position, conflicts).status());
   return conflicts.check_conflicts();
 }

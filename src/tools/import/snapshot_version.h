@@ -31,11 +31,12 @@ class SnapshotConflicts {
   std::map<Item, std::uint64_t> older_versions_;
 };
 
-// Checks the committed writes after `after_position` for SnapshotConflicts.
+// Checks that the cluster has no other snapshot version, and the committed writes after
+// `after_position` for SnapshotConflicts.
 Status check_snapshot_version(log_client::LogClient& client, std::uint64_t snapshot_version,
                               LogPosition after_position);
 
-// For an import whose state applies at once. Checks the writes before and after it raises the
+// For an import whose state applies at once. Checks the writes before and after it sets the
 // cluster's snapshot version.
 Status store_snapshot_version(log_client::LogClient& client, std::uint64_t snapshot_version,
                               LogPosition after_position);
