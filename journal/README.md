@@ -337,3 +337,6 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [scheduling-thresholds](scheduling-thresholds.md): Scheduling: tuning values and measurements
 - [time-at-3b-large-hot](time-at-3b-large-hot.md): 3 billion images, with the hot tier on large machines
 - [slow-network](slow-network.md): Early hedges against the tail of a slow network
+- [v-one-snapshot-version](v-one-snapshot-version.md): A second snapshot version made the first import's events stale
+- [v-parquet-superseded-files](v-parquet-superseded-files.md): The Parquet converter read superseded files
+- [v-testing-imports-and-lookups](v-testing-imports-and-lookups.md): Independent tests of Parquet, snapshot versions, ID filters, fairness and the projection
