@@ -75,6 +75,22 @@ TEST_P(ProductAttributeTest, RestartTakesTheValuesFromItsCheckpointOrDeltas) {
   EXPECT_EQ(find_price(32, state.position), 111);
 }
 
+// Filters return the same hits without the summary, so no read shows whether it exists. The load
+// applies no record, which would also build it in the hot tier.
+TEST_P(ProductAttributeTest, LoadBuildsTheAttributeSummary) {
+  node.reset();
+  get_layout().mutable_partitions(0)->mutable_segments(0)->set_reflected_position(state.position);
+  SegmentTable table(options);
+  table.bootstrap(state);
+  SegmentManager manager(options, table);
+  manager.set_manifest(std::make_shared<pb::Manifest>(manifest));
+  ASSERT_TRUE(wait_until([&] { return table.get_state().segments->contains(1); }));
+  const columns::NodeSummary& summary =
+      table.get_state().segments->at(1)->get_attributes()->get_summary();
+  EXPECT_TRUE(summary.is_published());
+  EXPECT_GE(summary.get_row_count(), kRowCount);
+}
+
 TEST_P(ProductAttributeTest, RejectsAConditionOnAnUnknownAttribute) {
   pb::ReadRequest request = make_search(500, state.position);
   request.mutable_search()->mutable_product_filter()->add_conditions()->set_attribute(32);
