@@ -45,6 +45,7 @@ are single runs on a loaded machine, and show only large effects.
 - [hot-cells](hot-cells.md): Cells in the hot index
 - [best-match-radius](best-match-radius.md): The radius of the search for the best match
 - [hits-in-other-regions](hits-in-other-regions.md): Later hits in a second region, or in a tight cluster of another partition
+- [merchant-in-far-groups](merchant-in-far-groups.md): A filter that hides the groups of cells near the query
 - [best-match-round](best-match-round.md): One round for the best match
 
 ## Serving

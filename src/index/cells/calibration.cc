@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <numeric>
+#include <utility>
 
 #include "base/parallel.h"
 #include "index/cells/cell_search.h"
@@ -37,7 +38,8 @@ enum class Outcome : std::uint8_t { kUnknown, kMissed, kFound, kBeaten };
 struct MeasuredList {
   std::span<const Probe> probes;
   std::vector<StageFactors> factors;
-  std::vector<Outcome> outcomes;  // Of the graph's search.
+  std::vector<StageFactors> far_factors;  // With Ball::is_far.
+  std::vector<Outcome> outcomes;          // Of the graph's search.
   double miss_scale = 1;
   double valid_share = 1;  // Of the probes that no other photo beats.
 };
@@ -79,19 +81,20 @@ StageFactors select_factors(std::span<const StageFactors> factors, const StageWe
 HitRule fit_rule(HitRule rule, std::span<const MeasuredList> lists, double miss_share,
                  Outcome min_ignored_outcome) {
   for (const MeasuredList& list : lists) {
-    const auto raise_factors = [&](float min_score, StageFactors& factors) {
+    const auto raise_factors = [&](float min_score, std::span<const StageFactors> measured,
+                                   StageFactors& factors) {
       std::vector<StageFactors> required;
       for (std::size_t rank = 0; rank < list.probes.size(); ++rank) {
         if (list.probes[rank].score >= min_score && list.outcomes[rank] < min_ignored_outcome)
-          required.push_back(list.factors[rank]);
+          required.push_back(measured[rank]);
       }
       const StageFactors selected =
           select_factors(required, rule.typical_distance > 0 ? kMatchWeights : kHitWeights,
                          list.miss_scale * miss_share * list.valid_share * list.probes.size());
       std::ranges::transform(factors, selected, factors.begin(), std::ranges::max);
     };
-    raise_factors(rule.min_near_score, rule.near_factors);
-    raise_factors(-1, rule.far_factors);
+    raise_factors(rule.min_near_score, list.factors, rule.near_factors);
+    raise_factors(-1, list.far_factors, rule.far_factors);
   }
   std::ranges::transform(rule.far_factors, rule.near_factors, rule.far_factors.begin(),
                          std::ranges::max);
@@ -182,12 +185,15 @@ class Calibrator {
     std::vector<MeasuredList> lists;
     for (const std::vector<Probe>& probes : probe_lists) {
       MeasuredList list{probes, std::vector<StageFactors>(probes.size()),
+                        std::vector<StageFactors>(probes.size()),
                         std::vector<Outcome>(probes.size())};
       visit_ranks(probes.size(), [&](std::size_t rank) {
         const Probe& probe = probes[rank];
-        const Ball ball = make_ball(probe.score, rule);
+        Ball ball = make_ball(probe.score, rule);
         find_factors(probe, ball, list.factors[rank]);
         target_.find_code_factors(probe.query, ball, probe.photo, list.factors[rank]);
+        list.far_factors[rank] = list.factors[rank];
+        if (!std::exchange(ball.is_far, true)) find_factors(probe, ball, list.far_factors[rank]);
       });
       lists.push_back(std::move(list));
     }

@@ -129,9 +129,14 @@ void find_scan_factors(const CellIndex& index, const Vector& query, const Ball& 
         std::clamp((squared_distance - origin) / ball.gap_unit - base.extra_factor, 0.0F, 1.0F);
   };
   set_factor(kCellStage, cell.squared_distance, index.cell_centroids[location.cell]);
-  const float group_distance = ranking.far_groups[location.group].squared_distance;
-  if (!std::isinf(group_distance))
-    set_factor(kGroupStage, group_distance, index.group_centroids[location.group]);
+  // Every scan includes the near groups. But a hit is also far if a filter hides those, so the
+  // factors of far hits must not rely on them.
+  const auto near_group =
+      std::ranges::find(ranking.near_groups, location.group, &RankedCenter::index);
+  const bool is_near_group = near_group != ranking.near_groups.end();
+  if (is_near_group && !ball.is_far) return;
+  const RankedCenter group = is_near_group ? *near_group : ranking.far_groups[location.group];
+  set_factor(kGroupStage, group.squared_distance, index.group_centroids[location.group]);
 }
 
 }  // namespace kestrel::cells

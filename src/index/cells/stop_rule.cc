@@ -15,8 +15,8 @@ Ball make_ball(float score, const HitRule& rule) {
   ball.min_excess = (rule.typical_distance > 0 ? 0.5F : -0.25F) * ball.distance * ball.distance;
   if (rule.typical_distance > 0)
     ball.gap_unit *= std::clamp(ball.distance / rule.typical_distance, 0.3F, 1.5F);
-  std::ranges::copy(score >= rule.min_near_score ? rule.near_factors : rule.far_factors,
-                    ball.factors);
+  ball.is_far = score < rule.min_near_score;
+  std::ranges::copy(ball.is_far ? rule.far_factors : rule.near_factors, ball.factors);
   return ball;
 }
 

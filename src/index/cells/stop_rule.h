@@ -49,6 +49,7 @@ struct Ball {
   float distance;
   float gap_unit;    // See get_gap_origin.
   float min_excess;  // Likewise.
+  bool is_far;       // Its score is below HitRule::min_near_score.
   float factors[kStageCount];
 };
 

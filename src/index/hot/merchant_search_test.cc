@@ -6,6 +6,7 @@
 
 #include "index/common/row_filter.h"
 #include "support/background_dataset.h"
+#include "support/garment_kind_dataset.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -61,6 +62,23 @@ class MerchantSearchTest : public HotIndexFixture {
   const std::vector<MerchantId> merchant_ids_ = {3, kLargeMerchantId};
   MerchantFilter filter_ = MerchantFilter::make_unrestricted();
 };
+
+// The groups of cells near the query hold no row of the merchant.
+TEST_F(MerchantSearchTest, FindsTheBestMatchOfAMerchantOfAnotherGarmentKind) {
+  data_ = dataset::make_garment_kind_dataset(/*seed=*/5);
+  create_index(data_.rows.size());
+  std::size_t miss_count = 0;
+  for (std::size_t index = 0; index < data_.queries.size(); ++index) {
+    const std::array merchant_ids = {dataset::select_merchant_of_other_kind(index)};
+    MerchantFilter visibility = MerchantFilter::make_unrestricted();
+    visibility.restrict_to(merchant_ids);
+    query_ = {.visibility = &visibility, .merchant_ids = merchant_ids};
+    const float score = search_vector(data_.queries[index]).at(0).score;
+    query_.is_exhaustive = true;
+    miss_count += score < search_vector(data_.queries[index]).at(0).score ? 1 : 0;
+  }
+  EXPECT_LT(miss_count, data_.queries.size() / 200);
+}
 
 TEST_F(MerchantSearchTest, FindsBuiltAndAppendedRowsUnderEveryFilter) {
   generate_merchant_rows();

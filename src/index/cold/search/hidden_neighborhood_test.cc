@@ -1,5 +1,6 @@
 #include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
+#include "support/garment_kind_dataset.h"
 #include "support/mixed_dataset.h"
 
 namespace kestrel::cold {
@@ -99,6 +100,20 @@ TEST_F(HiddenNeighborhoodTest, FindsOutliersOfNamedMerchantsTowardAFarQuery) {
     miss_count += search_index(query).at(0).score < search_exactly(query).at(0).score ? 1 : 0;
   }
   EXPECT_LT(miss_count, kQueryCount / 100);
+}
+
+// The groups of cells near the query hold no row of the merchant.
+TEST_F(HiddenNeighborhoodTest, FindsTheBestMatchOfAMerchantOfAnotherGarmentKind) {
+  const dataset::Dataset data = dataset::make_garment_kind_dataset(/*seed=*/6);
+  add_segment(data.rows);
+  std::size_t miss_count = 0;
+  for (std::size_t index = 0; index < data.queries.size(); ++index) {
+    const std::array merchant_ids = {dataset::select_merchant_of_other_kind(index)};
+    index::SearchQuery query = make_query(data.queries[index]);
+    query.merchant_ids = merchant_ids;
+    miss_count += search_index(query).at(0).score < search_exactly(query).at(0).score ? 1 : 0;
+  }
+  EXPECT_LT(miss_count, data.queries.size() / 200);
 }
 
 // The scores of a pair of photos differ by 0.00003 in float32, or in every second pair by just over
