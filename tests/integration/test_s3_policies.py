@@ -8,8 +8,11 @@ from tests.harness.images import make_images
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
 from tests.harness.processes import REPOSITORY_ROOT, run_command
+from tests.harness.served_cluster import ServedCluster
 from tests.integration.scenarios import assert_found, fill_tiers
+from tests.integration.test_backup import prepare_restored_cluster
 from tests.integration.test_import_state import make_old_image, write_options
+from tests.integration.test_site_loss import lose_site
 
 IMAGES = make_images(range(3000))
 ROLES = ("log", "controller", "builder", "hot", "cold")
@@ -115,6 +118,15 @@ def test_restore_works_with_the_operator_and_log_policies(cluster, minio, settin
     restored.run_cli("restore", "--input", tmp_path / "backup")
     with restored:
         assert restored.gateway.count_images() == (100, 100)
+
+
+def test_lost_site_is_restored_with_the_operator_policy(start_cluster, settings, tmp_path):
+    cluster = start_cluster(settings, ServedCluster)
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
+    lose_site(cluster, cluster.gateway.delete_images([0]))
+    options = ["--input", settings["store.url"], "--credentials-file", tmp_path / "operator.key"]
+    with prepare_restored_cluster(tmp_path / "new", *options) as restored:
+        assert restored.gateway.count_images() == (100, 99)
 
 
 def test_backup_location_works_with_the_backup_policy(cluster, minio, tmp_path):
