@@ -36,6 +36,8 @@ def test_restored_cluster_keeps_deletes_listings_and_rules(cluster, tmp_path):
     cluster.gateway.change_visibility([2], mode="approved_only", approve_buyers=[123456])
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     cluster.gateway.delete_images([2, 502])
+    with pytest.raises(RuntimeError, match="holds a backup; use an empty location"):
+        cluster.run_cli("backup", "--output", tmp_path / "backup")
     cluster.stop_cluster()
 
     with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:

@@ -217,14 +217,20 @@ def test_name_of_a_search_machine_stands_for_both_of_its_nodes(start_cluster):
     def join_pair(name, *command):
         address, _ = cluster.provision_node(f"{name}-hot", "hot")
         cluster.provision_node(f"{name}-cold", "cold")
+        arguments = [cluster.binary, "node", *command, "--address", address]
+        arguments += ["--config", cluster.config_path]
         with ThreadPoolExecutor() as executor:
-            result = executor.submit(cluster.run_cli, "node", *command, "--address", address)
+            result = executor.submit(
+                subprocess.run, arguments, capture_output=True, text=True, timeout=300
+            )
             wait_until(
                 lambda: result.done() or f"{name}-cold" in cluster.config_path.read_text(),
                 "configuration",
             )
             cluster.start_nodes(f"{name}-hot", f"{name}-cold")
-            result.result()
+            process = result.result()
+        assert process.returncode == 0, process.stderr
+        assert process.stderr.count("kestrel serve") == 2
         assert len(cluster.run_cli("node", "wait", name).split()) == 2
 
     join_pair("first", "add", "first", "--role=search")

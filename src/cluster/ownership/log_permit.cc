@@ -42,7 +42,8 @@ Result<bool> may_create_log(OwnedStore& store, TimeMs now_ms) {
   if (permit && absl::SimpleAtoi(*permit, &expiry_ms) && now_ms < expiry_ms) return true;
   return make_error(StatusCode::kFailedPrecondition,
                     "the object store at url={} {}: if this cluster has run before, mount data_dir "
-                    "and the current store; for its first start, run `kestrel bootstrap`",
+                    "and the current store; for its first start, run `kestrel bootstrap`, or "
+                    "`kestrel restore` to load a backup",
                     store.get_url(),
                     permit ? "holds an expired permit for a new log, and may be an outdated copy"
                            : "holds no permit for a new log");

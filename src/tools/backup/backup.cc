@@ -29,6 +29,7 @@ using namespace std::chrono_literals;
 using log_client::LogClient;
 
 constexpr auto kLogTimeout = 15s;
+constexpr auto kChunkProgressInterval = 10s;
 
 bool has_key(const google::protobuf::RepeatedPtrField<pb::ObjectReference>& objects,
              const std::string& key) {
@@ -57,7 +58,13 @@ Status claim_backup_kind(store::ObjectStore& output, bool is_incremental) {
 
 Status copy_records(LogClient& client, store::ObjectStore& output, LogPosition after_position,
                     pb::BackupDescriptor& descriptor) {
+  Deadline next_progress_at = make_deadline(kChunkProgressInterval);
   ChunkWriter writer([&](const pb::RecordList& chunk) -> Status {
+    if (Clock::now() >= next_progress_at) {
+      spdlog::info("copying log position {} of {}", archive::get_range(chunk).last_position,
+                   descriptor.position());
+      next_progress_at = make_deadline(kChunkProgressInterval);
+    }
     const std::string key =
         format_backup_chunk_key(archive::get_range(chunk), descriptor.erased_position());
     RETURN_IF_ERROR(claim_chunk(output, key, chunk));

@@ -18,7 +18,7 @@ Status check_object_absent(store::ObjectStore& store, const char* key, const cha
 
 Status check_store_unused(store::ObjectStore& store) {
   RETURN_IF_ERROR(check_object_absent(store, archive::kBackupDescriptorKey,
-                                      "the target already holds a backup"));
+                                      "the target already holds a backup; use an empty location"));
   return check_object_absent(store, archive::kCreationMarkerKey,
                              "the target is the object store of a cluster that has already run; a "
                              "restore needs a new store and empty data directories");

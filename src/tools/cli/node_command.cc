@@ -87,7 +87,7 @@ struct NodeCommand {
     for (const config::NodeConfig& old_node : old_nodes) {
       const auto new_node =
           std::ranges::find(new_nodes, old_node.role, &config::NodeDefinition::role);
-      RETURN_IF_ERROR(membership.replace_node(old_node.name, *new_node));
+      RETURN_IF_ERROR(membership.finish_replacement(old_node.name, *new_node));
     }
     return {};
   }

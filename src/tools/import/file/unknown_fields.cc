@@ -70,7 +70,7 @@ Status UnknownFields::check_all_ignored() const {
   }
   return make_error(StatusCode::kInvalidArgument,
                     "{}. Rename a field that means uploaded_at or category_id, or declare it as an "
-                    "attribute. The import stores no "
+                    "attribute (with --attribute in a dry run). The import stores no "
                     "other, so remove the rows that one hides, or hide them with --delisted or "
                     "--visibility. Then pass --ignore-other-fields, or --ignore-field {}",
                     fmt::join(groups, "; "), fmt::join(option_values, " "));
