@@ -12,10 +12,9 @@ from tests.python_client.test_operations import VECTORS, create_client
 
 def test_manual_example_and_every_operation(cluster, capsys):
     client = create_client(cluster)
-    client.replace_rules(3, Rules("public"))
     manual = (REPOSITORY_ROOT / "docs/python-client.md").read_text()
-    names = {"client": client, "vectors": VECTORS[:1], "AttributeChange": AttributeChange}
-    exec(re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[1], names | {"Buyer": Buyer})
+    names = {"client": client, "vectors": VECTORS[:1], "Buyer": Buyer, "Rules": Rules}
+    exec(re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[1], names)
     assert capsys.readouterr().out == "{'price_cents': 990}\n"
 
     client.declare_attribute("ship_from", "tags", "merchant")
