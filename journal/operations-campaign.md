@@ -243,3 +243,9 @@ Both come from reading `d7c1767`, and were reproduced on a `SegmentStore`, not o
 |---|---|---|---|
 | 12 | A read returns an entry of a truncated term, if a misplaced copy of it follows a damaged entry | The search behind the damage accepts the first frame with the index | Fixed: the read fails if the segment has a second frame with that index. It still accepts the copy if the original is damaged too |
 | 13 | A damaged entry is not repaired if an abandoned, damaged one precedes it since the last checkpoint | The read reports the earlier index, and `locate_entry` does not cross damage | **Open.** The read fails on that replica until the entry is trimmed |
+
+## A store outage with a restart of the log
+
+`interrupt_store` waited for a `store_error` in the status before it ended the outage. After a power loss of the log, recovery waits for the store's commit marker,
+and the status has no nodes, so each waited for the other. Sparing the log would have lost that combination. The procedure now ends the outage if the status says that
+recovery waits for the store, and then requires the `store_error` in a second outage.

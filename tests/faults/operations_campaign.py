@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 from tests.checker.assertions import DEFAULT_BOUNDS
 from tests.checker.check import check_history
@@ -36,9 +37,11 @@ from tests.faults.operator_session import STORE, TIMEOUT_S, OperatorSession, pri
 from tests.faults.partition_procedures import MAX_PARTITION_ROWS, evict_and_restart, split_and_join
 from tests.faults.peak_load import WrongAnswerError, run_peak_load
 from tests.faults.store_faults import STORE_FAULTS, SwitchedStore
+from tests.harness.gateway import Gateway
 from tests.harness.isolated_cluster import IsolatedCluster, SharedHostCluster
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY
+from tests.harness.transport import ApiError
 
 SETTINGS = {
     "partition.max_rows": MAX_PARTITION_ROWS,
@@ -54,18 +57,34 @@ SETTINGS = {
 HANDOFF_INTERVAL_S = 5
 
 
+def wait_for_outage_report(gateway: Gateway) -> Literal["store_error", "log_recovery"]:
+    """Return how the status reports the outage. A log that has restarted waits for the store."""
+
+    def find_report() -> Literal["store_error", "log_recovery"] | None:
+        try:
+            nodes = gateway.call_endpoint("GET", "/v1/status")["nodes"]
+        except ApiError as error:
+            if "recovery waits for the object store" in error.response.text:
+                return "log_recovery"
+            raise
+        return "store_error" if any(node.get("store_error") for node in nodes) else None
+
+    return wait_until(find_report, "the store's outage in the status", TIMEOUT_S)
+
+
 def interrupt_store(session: OperatorSession) -> None:
     kind = session.random.choice(list(STORE_FAULTS))
     session.count_fault(kind)
-
-    def has_store_error() -> bool:
-        return any(
-            node.get("store_error") for node in session.cluster.gateway.get_status()["nodes"]
-        )
-
     with session.overlap_faults({STORE}), session.store.inject_fault(kind):
         time.sleep(8)
-        wait_until(has_store_error, "a store error in the status", TIMEOUT_S)
+        report = wait_for_outage_report(session.cluster.gateway)
+    if report == "store_error":
+        return
+    # A log without a leader shows no nodes, so their errors need another outage.
+    session.cluster.wait_until_ready(TIMEOUT_S)
+    session.count_fault(kind)
+    with session.store.inject_fault(kind):
+        assert wait_for_outage_report(session.cluster.gateway) == "store_error"
 
 
 def step_clock(session: OperatorSession) -> None:
