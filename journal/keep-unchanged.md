@@ -27,9 +27,24 @@ Both indexes and the builder already had a merchant's mask that spares products,
 
 ## Precision
 
-A hot index stores 12-bit codes, from which both tiers compute every score. The gateway applies the same rounding to the new vector. So a hot
-image whose vector differs by less than that is kept, with its old vector. An exact test would need a checksum in every hot row, 1.5 to 3 GB per replica at 750M (calculated), and
-another snapshot format. No search could tell the difference; an export can.
+A hot index stores 12-bit codes, and the first version compared only those. So a hot image whose vector differed by less was kept with its old vector (K75), although
+the API promises a comparison of float16 vectors. No search could tell the difference, but an export could.
+
+| Option | Verdict |
+|---|---|
+| A checksum in every hot row | 1.5 to 3 GB per replica at 750M (calculated), and another snapshot format |
+| Round every upload to the code | Changes the stored vectors, and does not help the existing ones |
+| Keep the time, and let builds take the record's vector | Changes what a record means. Routing uses the float16 vector, so the row might belong to another partition |
+| The gateway reads the log | The log has no imported or expired rows, and after trimming each read fetches a chunk of 16 MB. Gateways have no access to the store |
+| The lookup returns the exact vector | A node that waits for the store would look slow, and lose its searches |
+| **If the codes are equal, the gateway asks the same node for the exact vector in a second call** | Built |
+
+The index and the row files have a snapshot's rows in the same order, so the node reads 176 bytes at a computed offset, and verifies them with the index's code. A later row is in a
+local delta or in the open one. The log replaces either source. If no intact copy exists, the image counts as changed, and the upload repairs it.
+
+The price: while the store is down, a replacement with an imported or expired hot image gets 503. While it hangs, so does one with any image of a snapshot, until the node has noticed that.
+
+**A wrong guess:** the gateway first found the node by routing the new vector. Equal codes do not imply one partition, so the node now searches its segments for the position.
 
 ## What the tests found
 

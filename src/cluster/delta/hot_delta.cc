@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -126,6 +127,26 @@ Result<HotDelta> decode_delta(std::string_view bytes) {
   }
   return make_error(StatusCode::kDataLoss, "inconsistent hot delta: range=({}, {}] row_count={}",
                     header.after_position, header.through_position, header.row_count);
+}
+
+Result<ImageRow> decode_row(std::string_view bytes, LogPosition position) {
+  Header header{};
+  std::array<std::uint64_t, 2> terms{};
+  std::string_view attributes;
+  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, terms, header, attributes));
+  std::size_t end = std::min<std::size_t>(header.row_count, bytes.size() / sizeof(ImageRow));
+  for (std::size_t begin = 0; begin < end;) {
+    const std::size_t index = std::midpoint(begin, end);
+    ImageRow row{};
+    bytes.copy(reinterpret_cast<char*>(&row), sizeof(row), index * sizeof(row));
+    if (row.position == position) return row;
+    if (row.position < position) {
+      begin = index + 1;
+    } else {
+      end = index;
+    }
+  }
+  return make_error(StatusCode::kNotFound, "the hot delta has no row with position={}", position);
 }
 
 std::string make_delta_key(const pb::Segment& snapshot, LogPosition after_position) {

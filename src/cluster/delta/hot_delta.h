@@ -50,6 +50,8 @@ struct HotDelta {
 std::string encode_delta(const HotDelta& delta);
 // Returns kDataLoss for damaged bytes, and kUnimplemented for an unknown version.
 Result<HotDelta> decode_delta(std::string_view bytes);
+// Decodes only the row at `position`. Also returns kNotFound.
+Result<ImageRow> decode_row(std::string_view bytes, LogPosition position);
 
 // Garbage collection removes this key together with the snapshot's file. Replicas overwrite each
 // other's deltas, which are interchangeable.

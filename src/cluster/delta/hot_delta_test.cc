@@ -64,6 +64,20 @@ TEST(HotDeltaTest, RejectsEveryDamagedByteAndTruncation) {
   }
 }
 
+TEST(HotDeltaTest, DecodesOneRow) {
+  HotDelta delta = make_delta(100, 200);
+  delta.rows.resize(20);
+  for (std::size_t index = 0; index < delta.rows.size(); ++index)
+    delta.rows[index].position = delta.rows[index].image_id = 102 + 2 * index;
+  std::string bytes = encode_delta(delta);
+  for (const ImageRow& row : delta.rows) {
+    EXPECT_EQ(decode_row(bytes, row.position).value(), row);
+    EXPECT_TRUE(absl::IsNotFound(decode_row(bytes, row.position + 1).status()));
+  }
+  bytes.back() ^= 1;
+  EXPECT_TRUE(absl::IsDataLoss(decode_row(bytes, 102).status()));
+}
+
 TEST(HotDeltaTest, RejectsARowOutsideItsRange) {
   HotDelta delta = make_delta(100, 200);
   for (const LogPosition position : {100, 201}) {

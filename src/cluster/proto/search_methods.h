@@ -16,6 +16,8 @@ inline constexpr std::chrono::milliseconds kSteadyGatewayLifetime{500};
 inline constexpr rpc::Method<pb::ReadRequest, pb::ReadResponse> kReadMethod{"search.Read"};
 inline constexpr rpc::Method<pb::CancelReadRequest, pb::CancelReadResponse> kCancelReadMethod{
     "search.CancelRead"};
+inline constexpr rpc::Method<pb::VectorRequest, pb::VectorResponse> kReadVectorMethod{
+    "search.ReadVector"};
 inline constexpr rpc::Method<pb::ProbeRequest, pb::ProbeResponse> kProbeMethod{"search.Probe"};
 
 }  // namespace kestrel

@@ -14,13 +14,15 @@ constexpr std::size_t kMaxFileDownloadCount = 6;
 constexpr std::size_t kMaxSectionDownloadCount = 24;
 constexpr std::size_t kMaxUploadCount = 3;
 
+Status make_missing_file_error(const std::string& key) {
+  return make_error(StatusCode::kDataLoss, "row file is missing: key={}", key);
+}
+
 Result<RowBatch> read_verified_rows(const store::RangeReader& read_range, const pb::RowSet& row_set,
                                     std::uint64_t file_index, const SectionFilter& select_section) {
   const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
   const auto sections = read_directory(read_range, key, row_set.max_section_count());
-  if (absl::IsNotFound(sections.status())) {
-    return make_error(StatusCode::kDataLoss, "row file is missing: key={}", key);
-  }
+  if (absl::IsNotFound(sections.status())) return make_missing_file_error(key);
   RETURN_IF_ERROR(sections.status());
   if (std::cmp_less(file_index, row_set.file_checksums_size())) {
     const std::uint32_t expected = row_set.file_checksums(file_index);
@@ -45,6 +47,29 @@ Result<RowBatch> read_file_rows(store::ObjectStore& store, const pb::RowSet& row
   const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
   return read_verified_rows(std::bind_front(&store::ObjectStore::get_object_range, &store, key),
                             row_set, file_index, select_section);
+}
+
+Result<Section> find_section(store::ObjectStore& store, const pb::RowSet& row_set,
+                             std::uint64_t file_index) {
+  Result<Section> result = absl::NotFoundError("the row file lacks the row set's section");
+  RETURN_IF_ERROR(read_file_rows(store, row_set, file_index, [&](const Section& section) {
+                    result = section;
+                    return SectionChoice::kSkip;
+                  }).status());
+  return result;
+}
+
+Result<ImageRow> read_unverified_row(store::ObjectStore& store, const pb::RowSet& row_set,
+                                     std::uint64_t file_index, const Section& section,
+                                     std::uint64_t row_index) {
+  const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
+  const Result<std::string> bytes =
+      store.get_object_range(key, section.offset + row_index * sizeof(ImageRow), sizeof(ImageRow));
+  if (absl::IsNotFound(bytes.status())) return make_missing_file_error(key);
+  RETURN_IF_ERROR(bytes.status());
+  ImageRow row{};
+  bytes->copy(reinterpret_cast<char*>(&row), sizeof(row));
+  return row;
 }
 
 Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,

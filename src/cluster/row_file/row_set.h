@@ -27,6 +27,15 @@ using RowVisitor = std::function<Status(std::span<const ImageRow>, const Attribu
 Result<RowBatch> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
                                 std::uint64_t file_index, const SectionFilter& select_section = {});
 
+// Returns the directory entry of that section, or kNotFound if the file has none.
+Result<Section> find_section(store::ObjectStore& store, const pb::RowSet& row_set,
+                             std::uint64_t file_index);
+// Reads one row of a result of find_section. No checksum covers a single row, so the caller must
+// verify it.
+Result<ImageRow> read_unverified_row(store::ObjectStore& store, const pb::RowSet& row_set,
+                                     std::uint64_t file_index, const Section& section,
+                                     std::uint64_t row_index);
+
 // Applies the checks of read_file_rows to a file's contents.
 Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,
                         std::uint64_t file_index);

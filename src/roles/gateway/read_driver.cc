@@ -41,6 +41,13 @@ void ReadDriver::cancel_read(query::ReadId read_id) {
   schedule_wakeup();
 }
 
+void ReadDriver::read_vector(const query::Topology::Node& node, const pb::VectorRequest& request,
+                             Deadline deadline, rpc::Callback<pb::VectorResponse> done) {
+  vector_channels_
+      .try_emplace({node.name, node.address}, loop_, credentials_, node.address, node.name)
+      .first->second.call(kReadVectorMethod, request, deadline, std::move(done));
+}
+
 query::ReadCoordinator& ReadDriver::get_coordinator() {
   cluster_.synchronize_coordinator(coordinator_, cluster_version_);
   return coordinator_;

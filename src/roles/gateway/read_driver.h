@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/config/node_context.h"
 #include "io/rpc/channel.h"
 #include "roles/gateway/cluster_state.h"
@@ -16,6 +18,9 @@ class ReadDriver final : private query::Transport {
   // See query::ReadCoordinator.
   std::optional<query::ReadId> start_read(query::ReadSpec spec, query::ReadCallback callback);
   void cancel_read(query::ReadId read_id);
+  // Bypasses the coordinator, because the node's wait for the store says nothing about its health.
+  void read_vector(const query::Topology::Node& node, const pb::VectorRequest& request,
+                   Deadline deadline, rpc::Callback<pb::VectorResponse> done);
   // Brings the coordinator up to date with the cluster state first.
   query::ReadCoordinator& get_coordinator();
 
@@ -34,6 +39,8 @@ class ReadDriver final : private query::Transport {
   std::uint64_t cluster_version_ = 0;
   query::ReadCoordinator coordinator_;
   std::vector<std::unique_ptr<rpc::Channel>> channels_;  // Indexed by NodeEndpoint::id.
+  std::map<std::pair<std::string, std::string>, rpc::Channel>
+      vector_channels_;  // By name and address.
   // Reused, so that parsing allocates nothing.
   Result<pb::ReadResponse> response_ = pb::ReadResponse();
   rpc::Timer timer_;

@@ -30,4 +30,11 @@ void DeltaRecorder::add_record(delta::RecordEnd end, const RowBatch& uploaded,
   save_delta_(std::exchange(open_delta_, std::move(next)));
 }
 
+std::optional<ImageRow> DeltaRecorder::find_row(LogPosition position) const {
+  const MutexLock lock(mutex_);
+  const auto row = std::ranges::lower_bound(open_delta_.rows, position, {}, &ImageRow::position);
+  if (row == open_delta_.rows.end() || row->position != position) return std::nullopt;
+  return *row;
+}
+
 }  // namespace kestrel::search_node

@@ -24,11 +24,13 @@ class DeltaRecorder {
   void add_record(delta::RecordEnd end, const RowBatch& uploaded,
                   std::span<const delta::Change> changes, LogPosition evicted_position,
                   std::span<const AttributeChange> attribute_changes = {});
+  // Searches the rows that are in no delta yet.
+  std::optional<ImageRow> find_row(LogPosition position) const;
 
  private:
   const LogPosition interval_;
   const DeltaSink save_delta_;
-  Mutex mutex_;
+  mutable Mutex mutex_;
   delta::HotDelta open_delta_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -63,7 +63,7 @@ void DeltaStore::remove_deltas(const pb::Segment& snapshot) {
 
 Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
                                                LogPosition after_position) const {
-  const Path path = get_path(snapshot, after_position);
+  const Path path = cache_.get_delta_path(snapshot, after_position);
   if (Result<delta::HotDelta> delta = decode_bytes(read_file(path)); delta.ok()) return delta;
   // The store is not asked for a delta that cannot exist, so its outage does not delay a restart.
   if (table_.get_state().applied_position - after_position <= options_.delta_interval) {
@@ -79,10 +79,6 @@ Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
   return delta;
 }
 
-Path DeltaStore::get_path(const pb::Segment& snapshot, LogPosition after_position) const {
-  return cache_.get_delta_directory(snapshot) / fmt::format("{}.delta", after_position);
-}
-
 Status DeltaStore::write_file(const Path& path, std::string_view bytes) const {
   RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
   return write_file_atomically(path, bytes);
@@ -90,7 +86,7 @@ Status DeltaStore::write_file(const Path& path, std::string_view bytes) const {
 
 Status DeltaStore::save_delta(const pb::Segment& snapshot, const delta::HotDelta& delta) {
   const std::string bytes = delta::encode_delta(delta);
-  const Upload upload{get_path(snapshot, delta.after.position),
+  const Upload upload{cache_.get_delta_path(snapshot, delta.after.position),
                       delta::make_delta_key(snapshot, delta.after.position)};
   if (Status status = write_file(upload.path, bytes); !status.ok()) {
     // A full disk must not end the chain.

@@ -31,7 +31,6 @@ class DeltaStore {
   };
 
   Result<delta::HotDelta> read_delta(const pb::Segment& snapshot, LogPosition after_position) const;
-  Path get_path(const pb::Segment& snapshot, LogPosition after_position) const;
   Status write_file(const Path& path, std::string_view bytes) const;
   Status save_delta(const pb::Segment& snapshot, const delta::HotDelta& delta);
   Status upload_files(Upload newest);

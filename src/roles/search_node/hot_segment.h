@@ -26,6 +26,7 @@ class HotSegment final : public ServedSegment {
   void rebuild_cells(std::size_t thread_count, const std::stop_token& stop_token) {
     index_.rebuild_cells(thread_count, stop_token);
   }
+  const DeltaRecorder* get_recorder() const { return recorder_.get(); }
   const hot::HotIndex& get_hot_index() const { return index_; }
 
   std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }

@@ -61,6 +61,8 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   std::atomic<Deadline> steady_gateway_deadline = Deadline::min();
   rpc::Server server(node.list_loops(), context.credentials);
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
+  if (tier == Tier::kHot)
+    server.add_handler(kReadVectorMethod, std::bind_front(&SearchNode::read_vector, &node));
   server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
     node.cancel_reads(request.read_id());
     respond(pb::CancelReadResponse());

@@ -4,6 +4,7 @@
 #include "roles/search_node/read_scheduler.h"
 #include "roles/search_node/segment_manager.h"
 #include "roles/search_node/segment_table.h"
+#include "roles/search_node/vector_reader.h"
 
 namespace kestrel::search_node {
 
@@ -26,6 +27,11 @@ class SearchNode {
     scheduler_.submit_read(std::move(request), std::move(respond));
   }
   void cancel_reads(std::uint64_t read_id) { scheduler_.cancel_reads(read_id); }
+  // Requires a hot node.
+  void read_vector(const pb::VectorRequest& request,
+                   const rpc::Callback<pb::VectorResponse>& respond) {
+    vector_reader_->submit_read(request, respond);
+  }
   pb::ProbeResponse answer_probe() const;
   void fill_status(pb::NodeStatus& status) const;
 
@@ -46,6 +52,10 @@ class SearchNode {
   Deadline next_remainder_link_at_;
   ReadScheduler scheduler_;
   SegmentManager manager_;
+  const std::unique_ptr<VectorReader> vector_reader_ =
+      options_.tier == Tier::kHot
+          ? std::make_unique<VectorReader>(options_, manager_.get_cache(), table_)
+          : nullptr;
 };
 
 }  // namespace kestrel::search_node

@@ -1,5 +1,6 @@
 #include "roles/search_node/segment_cache.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <bit>
@@ -146,6 +147,23 @@ void SegmentCache::remove_checkpoint(const pb::Segment& segment) const {
 
 Path SegmentCache::get_delta_directory(const pb::Segment& segment) const {
   return get_path(segment).replace_extension(".deltas");
+}
+
+Path SegmentCache::get_delta_path(const pb::Segment& segment, LogPosition after_position) const {
+  return get_delta_directory(segment) / fmt::format("{}.delta", after_position);
+}
+
+Path SegmentCache::find_delta_path(const pb::Segment& segment, LogPosition position) const {
+  std::optional<LogPosition> last_position;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_delta_directory(segment), error), end;
+       !error && entry != end; entry.increment(error)) {
+    LogPosition after_position = 0;
+    if (absl::SimpleAtoi(entry->path().stem().native(), &after_position) &&
+        after_position < position)
+      last_position = std::max(last_position.value_or(0), after_position);
+  }
+  return last_position ? get_delta_path(segment, *last_position) : Path();
 }
 
 void SegmentCache::remove_index_file(const pb::Segment& segment) const {

@@ -51,6 +51,9 @@ class SegmentCache {
   Path get_checkpoint_path(const pb::Segment& segment) const;
   void remove_checkpoint(const pb::Segment& segment) const;
   Path get_delta_directory(const pb::Segment& segment) const;
+  Path get_delta_path(const pb::Segment& segment, LogPosition after_position) const;
+  // Returns the last local delta that begins before `position`, or an empty path.
+  Path find_delta_path(const pb::Segment& segment, LogPosition position) const;
   void remove_index_file(const pb::Segment& segment) const;
   // Also removes the segment's attribute file, mask checkpoint and deltas.
   void remove_file(const pb::Segment& segment) const;

@@ -21,6 +21,7 @@ class SegmentManager {
   // Sets `segments`, the memory fields, some `metrics`, and `is_ready`: whether every live segment
   // is ready.
   void fill_status(pb::NodeStatus& status) const;
+  const SegmentCache& get_cache() const { return cache_; }
 
  private:
   SegmentPolicy::Context make_context(SegmentTable& table);
