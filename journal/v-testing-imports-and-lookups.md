@@ -11,7 +11,7 @@ The bugs are in [v-parquet-superseded-files](v-parquet-superseded-files.md) and 
 - **Text files with attributes.** Of 108 variants, none misread a number or boolean. Tags are compared byte by byte, so another case or Unicode form is another tag.
 - **Snapshot versions.** A shuffled feed with all five types of event ran beside a first import, an append, both, and `--as-uploads`. Each command got SIGKILL at three random times, and then ran twice.
   The catalog matched the model then, after a replay, after a restore, and after each kind of import of its export. Late deletions below, at and above the version
-  were right, and an import of invalid files stored no version. `--export` with `--append` drops the export's versions, and says so.
+  were right. Invalid files stored no version, nor did two shards with a conflict or with different versions. `--export` with `--append` drops the export's versions, and says so.
 - **ID filters.** Four clients compared lookups, product lists, searches by `image_id` and `keep_unchanged` with a model, through two gateways. Meanwhile came an import, splits, handoffs, appends, erasures,
   and restarts of a gateway and of search nodes. None of 100,000 replies was wrong, with ample memory and with 42 KB and 12 KB, where filters were dropped and fetched again.
 - **A backfill beside 10 uploads a second.** In requests of 1,000, 100 and 4 images, it caused no refusal for the other key, whose slowest upload took 0.19 s.
@@ -45,4 +45,4 @@ A flag on the backfill's key would be exact, and needs a stored field.
 
 ## Not tried
 
-Sharded imports and expired logs with a snapshot version, joins of partitions under the lookups, Hudi and Hive tables, and overload of the gateway itself.
+Expired logs with a snapshot version, joins of partitions under the lookups, Hudi and Hive tables, and overload of the gateway itself.
