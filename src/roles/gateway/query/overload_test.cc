@@ -98,6 +98,31 @@ TEST_P(OverloadTest, LongSearchesDoNotHoldTheLimitedSlots) {
   EXPECT_EQ(outcomes[1].complete_count, outcomes[1].started_count);
 }
 
+TEST_P(OverloadTest, HotMatchRoundLeavesNoFinishedReadWaitingForAColdSlot) {
+  limit_tier(kCold);
+  run_load(GetParam(), 10s);
+  advance_time(400ms);
+  int match_request_count = 0;
+  add_images = [&](const pb::ReadRequest& request, pb::ReadResponse& response) {
+    match_request_count += request.search().goal() == pb::SEARCH_GOAL_BEST_MATCH;
+    if (request.targets(0).segment_id() >= get_fake_segment_id(kCold, 0)) return;
+    for (int index = 0; index < request.targets_size(); ++index)
+      response.add_sufficient_best_scores(1);
+  };
+  for (int index = 0; index < 200; ++index) offer_search(1);
+  advance_time(5ms);
+  // The loop resumes between the two tiers' cutoffs. So the reads that wait for a cold slot start
+  // their hot match rounds in the step that ends their cold tier.
+  now.steady += 305ms;
+  match_request_count = 0;
+  advance_time(400ms);
+  EXPECT_GT(match_request_count, 0);
+  add_images = nullptr;  // A search without hits sends more requests than run_load assumes.
+  run_load(0.5, 1s);
+  advance_time(400ms);
+  EXPECT_EQ(outcomes[1].complete_count, outcomes[1].started_count);
+}
+
 TEST_P(OverloadTest, BurstWaitsBeforeTheNodesLimitsWouldFailIt) {
   for (std::size_t index = 0; index < GetParam() * NodeHealth::kMaxOutstanding; ++index)
     offer_search(1);

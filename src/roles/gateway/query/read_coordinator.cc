@@ -283,7 +283,8 @@ void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
       release_slot(read_id, read, tier, now);
       return plan.shed_cold_tier(now);
     }
-    if (std::exchange(read.slot_wait_deadline, std::nullopt)) limit.remove_waiting_read(read_id);
+    if (tier == kCold && std::exchange(read.slot_wait_deadline, std::nullopt))
+      limit.remove_waiting_read(read_id);
     read.is_admitted[tier] = true;
     read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
     limit.add_read();
@@ -300,7 +301,11 @@ void ReadCoordinator::release_slot(ReadId read_id, Read& read, Tier tier, Clock:
 }
 
 void ReadCoordinator::wake_waiting_read(ConcurrencyLimit& limit, Clock::time_point now) {
-  if (const auto read_id = limit.take_waiting_read(now)) schedule_read(reads_.find(*read_id), now);
+  const std::optional<ReadId> read_id = limit.take_waiting_read(now);
+  if (!read_id) return;
+  const auto entry = reads_.find(*read_id);
+  KESTREL_CHECK(entry != reads_.end(), "the waiting read_id={} is not in progress", *read_id);
+  schedule_read(entry, now);
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
