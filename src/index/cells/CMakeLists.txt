@@ -5,4 +5,4 @@ target_compile_options(kestrel_cells PRIVATE $<$<CONFIG:Release>:-O3> -ffp-contr
                        -fno-trapping-math -fno-math-errno)
 set_source_files_properties(tile_kernels_avx2.cc PROPERTIES COMPILE_OPTIONS "-O3;-march=x86-64-v3")
 set_source_files_properties(tile_kernels_avx512.cc PROPERTIES COMPILE_OPTIONS
-                            "-O3;-march=x86-64-v4;-mprefer-vector-width=512;-Wno-init-self")
+                            "-O3;-march=x86-64-v4;-mavx512vnni;-mprefer-vector-width=512;-Wno-init-self")

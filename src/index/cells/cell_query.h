@@ -35,6 +35,9 @@ struct CellQuery {
   // ScanStatistics::base_distances of this query's own partition, if that is another one.
   BaseDistances max_base_distances = {HUGE_VALF, HUGE_VALF};
   index::WorkBudget* budget = nullptr;
+  // In cells. Each batch waits for about four cache misses in sequence, but only then can the
+  // scorer shrink its balls or change its plan.
+  std::size_t first_batch_size = 2;
 };
 
 inline constexpr std::uint64_t kBytesPerWorkUnit = 6;

@@ -24,6 +24,7 @@ CellScanner::CellScanner(const CellIndex& data, const CellQuery& query, NodeScor
       filter_(query.filter),
       skips_codes_(has_columns(filter_) && filter_.selectivity < 0.03F),
       query_(query.vector),
+      batch_size_(query.first_batch_size),
       matches_(kMatchCapacity) {
   KESTREL_CHECK(filter_.visible_owners.empty() ||
                     (data.has_owners && filter_.visible_owners.size() == kOwnerCount),
@@ -62,6 +63,45 @@ void CellScanner::filter_owners(std::span<TileMatches> matches) {
   statistics_.byte_count += matches.size() * kTileSize * sizeof(*slot_owners);
 }
 
+std::size_t CellScanner::list_nodes(std::span<const TileMatches> matches) {
+  if (nodes_.size() < matches.size() * kTileSize) {
+    for (auto* array : {&nodes_, &cells_}) array->resize(matches.size() * kTileSize);
+  }
+  // Local copies stay in registers while the lists are written.
+  std::uint32_t* const nodes = nodes_.data();
+  std::uint32_t* const cells = cells_.data();
+  std::size_t count = 0;
+  if (data_.has_node_ranges) {
+    const NodeRange* const ranges = data_.node_ranges.data();
+    for (const auto [tile, slot_mask, cell] : matches) {
+      const NodeRange range = ranges[cell];
+      for (std::uint32_t mask = slot_mask; mask != 0; mask &= mask - 1) {
+        const std::uint32_t rank = tile * kTileSize + std::countr_zero(mask) - range.first_slot;
+        nodes[count] = range.first_node + rank;
+        cells[count] = cell;
+        count += rank < range.node_count ? 1 : 0;
+      }
+    }
+    return count;
+  }
+  const std::uint32_t* const slot_nodes = data_.slot_nodes.data();
+  for (const TileMatches& match : matches) prefetch_line(slot_nodes + match.tile * kTileSize);
+  // The slots are listed first, so that no mispredicted branch waits for a cache miss.
+  for (const auto [tile, slot_mask, cell] : matches) {
+    for (std::uint32_t mask = slot_mask; mask != 0; mask &= mask - 1) {
+      nodes[count] = tile * kTileSize + std::countr_zero(mask);
+      cells[count++] = cell;
+    }
+  }
+  std::size_t node_count = 0;
+  for (std::size_t rank = 0; rank < count; ++rank) {
+    const std::uint32_t node = nodes[node_count] = CellIndex::load_shared(slot_nodes[nodes[rank]]);
+    cells[node_count] = cells[rank];
+    node_count += node != kNoNode ? 1 : 0;
+  }
+  return node_count;
+}
+
 Status CellScanner::score_matches(std::span<TileMatches> matches) {
   const auto drop_empty_tiles = [&] {
     std::size_t count = 0;
@@ -79,31 +119,12 @@ Status CellScanner::score_matches(std::span<TileMatches> matches) {
     filter_.slot_filter->filter_tiles(matches);
     drop_empty_tiles();
   }
-  if (slots_.size() < matches.size() * kTileSize) {
-    for (auto* array : {&nodes_, &slots_, &cells_}) array->resize(matches.size() * kTileSize);
-  }
-  std::size_t slot_count = 0;
-  for (const auto [tile, slot_mask, cell] : matches) {
-    prefetch_line(data_.has_node_ranges ? static_cast<const void*>(&data_.node_ranges[cell])
-                                        : &data_.slot_nodes[tile * kTileSize]);
-    for (std::uint32_t mask = slot_mask; mask != 0; mask &= mask - 1) {
-      slots_[slot_count] = tile * kTileSize + std::countr_zero(mask);
-      cells_[slot_count++] = cell;
-    }
-  }
-  std::size_t node_count = 0;
-  for (std::size_t rank = 0; rank < slot_count; ++rank) {
-    const std::uint32_t node = nodes_[node_count] = data_.get_node(cells_[rank], slots_[rank]);
-    slots_[node_count] = slots_[rank];
-    cells_[node_count] = cells_[rank];
-    node_count += node != kNoNode ? 1 : 0;
-  }
+  const std::size_t node_count = list_nodes(matches);
   if (!data_.has_node_ranges)
     statistics_.byte_count += matches.size() * kTileSize * sizeof(std::uint32_t);
   RETURN_IF_ERROR(charge_work());
   if (node_count == 0) return {};
-  return scorer_.score_nodes(
-      {{nodes_.data(), node_count}, {slots_.data(), node_count}, {cells_.data(), node_count}});
+  return scorer_.score_nodes({{nodes_.data(), node_count}, {cells_.data(), node_count}});
 }
 
 Status CellScanner::scan_cells(std::span<const RankedCenter> cells, GapBase base) {
@@ -121,6 +142,7 @@ Status CellScanner::scan_cells(std::span<const RankedCenter> cells, GapBase base
         continue;
       }
       prefetch_line(&data_.extents[next_cell->index]);
+      if (data_.has_node_ranges) prefetch_line(&data_.node_ranges[next_cell->index]);
       queue_[queue_size++] = {*next_cell, next_cell->index};
     }
     if (queue_size == 0) break;

@@ -35,6 +35,8 @@ class CellScanner {
 
   // Clears the bits of the slots that fail.
   void filter_owners(std::span<TileMatches> matches);
+  // Fills nodes_ and cells_ with the used slots of `matches`, and returns their count.
+  std::size_t list_nodes(std::span<const TileMatches> matches);
   Status score_matches(std::span<TileMatches> matches);
   // Charges the work since the last call.
   Status charge_work();
@@ -49,12 +51,10 @@ class CellScanner {
   // A selective filter rejects more nodes than their codes would, for fewer bytes.
   bool skips_codes_;
   alignas(64) Vector query_;
-  // Batches start small, because the first cells shrink the balls the most.
-  std::size_t batch_size_ = 2;
+  std::size_t batch_size_;  // In cells. It doubles with each batch.
   std::vector<QueuedExtent> queue_;
   std::vector<TileMatches> matches_;
   std::vector<std::uint32_t> nodes_;
-  std::vector<std::uint32_t> slots_;
   std::vector<std::uint32_t> cells_;
 };
 

@@ -73,12 +73,12 @@ Status CellSearch::scan_nearest_cells(std::size_t cell_count) {
 }
 
 Status CellSearch::scan_groups(bool holds_outliers) {
-  constexpr std::size_t kMaxBatchSize = 64;
+  constexpr std::size_t kMaxBatchSize = 128;
   std::vector<RankedCenter> groups =
       ranking_.select_groups(holds_outliers, get_limits(holds_outliers, kGroupStage));
   sort_roughly(groups);
   std::vector<RankedCenter> cells;
-  std::size_t batch_size = 16;
+  std::size_t batch_size = 32;
   for (std::size_t begin = 0; begin < groups.size();
        batch_size = std::min(2 * batch_size, kMaxBatchSize)) {
     const CenterLimits limits = get_limits(holds_outliers, kGroupStage);

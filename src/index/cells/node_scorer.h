@@ -13,7 +13,6 @@ inline constexpr std::uint32_t kNoCell = UINT32_MAX;
 // The spans have equal sizes.
 struct NodeBatch {
   std::span<const std::uint32_t> nodes;
-  std::span<const std::uint32_t> slots;
   std::span<const std::uint32_t> cells;  // kNoCell in a scan of a filter's columns.
 };
 

@@ -1,5 +1,5 @@
-// Prefetching into the L2 cache, which tracks about twice as many misses as the L1 cache. On Zen 4
-// that doubles the rate of scattered reads. See journal/cell-design.md.
+// Prefetching into the L1 cache. The hint for the L2 cache is as fast in a loop over one index, but
+// up to a third slower once other work has displaced it. See journal/scan-latency.md.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,7 @@ namespace kestrel::cells {
 
 // g++ deletes calls to a function that only prefetches, unless it inlines them first.
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address, 0, 2);
+  __builtin_prefetch(address);
 }
 
 template <typename T>

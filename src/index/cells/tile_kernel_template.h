@@ -14,7 +14,7 @@ namespace kestrel::cells {
 // most its tile's limit. The sum over the axes of byte rows j and j + 4 saturates at 255.
 struct alignas(64) SignTest {
   std::uint8_t weights[kDimension];  // At most 63.
-  std::int16_t max_sums[kMaxExtentTileCount];
+  std::int32_t max_sums[kMaxExtentTileCount];
   std::uint64_t signs;
   // Of the tiles to test. The ranks are relative to `first_tile`.
   std::uint32_t first_tile;
@@ -28,6 +28,8 @@ class TileKernelTemplate {
   static constexpr TileKernels make_kernels() { return {select_centers, scan_extents}; }
 
  private:
+  using Floats [[gnu::vector_size(16)]] = float;
+
   static float select_min(float left, float right) { return left < right ? left : right; }
   static float select_max(float left, float right) { return left > right ? left : right; }
   static float compute_root(float value) { return __builtin_sqrtf(select_max(value, 0)); }
@@ -52,16 +54,28 @@ class TileKernelTemplate {
       for (std::size_t rank = 0; rank < kBlockSize; ++rank)
         codes[rank] =
             reinterpret_cast<const std::int8_t*>(&centroids[block[rank < size ? rank : 0]]);
-      alignas(16) float products[kBlockSize];
+      Floats products;
       Isa::multiply_codes(reinterpret_cast<const std::int16_t*>(&query.components), codes,
-                          products);
+                          reinterpret_cast<float*>(&products));
+      // The four floats of each centroid are transposed, so that each lane tests one centroid.
+      Floats rows[kBlockSize];
+#pragma GCC unroll 4
+      for (std::size_t rank = 0; rank < kBlockSize; ++rank)
+        __builtin_memcpy(&rows[rank], codes[rank] + offsetof(Centroid, scale), sizeof(Floats));
+      const Floats pairs[] = {__builtin_shufflevector(rows[0], rows[1], 0, 4, 1, 5),
+                              __builtin_shufflevector(rows[2], rows[3], 0, 4, 1, 5),
+                              __builtin_shufflevector(rows[0], rows[1], 2, 6, 3, 7),
+                              __builtin_shufflevector(rows[2], rows[3], 2, 6, 3, 7)};
+      const Floats scales = __builtin_shufflevector(pairs[0], pairs[1], 0, 1, 4, 5);
+      const Floats squared_norms = __builtin_shufflevector(pairs[0], pairs[1], 2, 3, 6, 7);
+      const Floats distances = 1 + squared_norms - query_scale * scales * products;
+      const auto is_admitted =
+          limits.admits_center(distances, __builtin_shufflevector(pairs[2], pairs[3], 0, 1, 4, 5),
+                               __builtin_shufflevector(pairs[2], pairs[3], 2, 3, 6, 7));
 #pragma GCC unroll 4
       for (std::size_t rank = 0; rank < size; ++rank) {
-        const Centroid& centroid = *reinterpret_cast<const Centroid*>(codes[rank]);
-        const float distance =
-            1 + centroid.squared_norm - query_scale * centroid.scale * products[rank];
-        *end = {distance, block[rank]};
-        end += static_cast<std::size_t>(limits.admits_center(distance, centroid));
+        *end = {distances[rank], block[rank]};
+        end -= is_admitted[rank];
       }
     };
     std::size_t begin = 0;
@@ -135,9 +149,11 @@ class TileKernelTemplate {
       const ScanBall& ball = scan.balls[rank];
       const float ball_distance = ball.cell_limits.distance;
       // No radius reaches a ball whose gap excludes the cell.
-      const float min_radius =
-          distance - ball_distance +
-          (ball.cell_limits.admits_gap(queued.cell.squared_distance, centroid) ? 0 : 8);
+      const float min_radius = distance - ball_distance +
+                               (ball.cell_limits.admits_gap(queued.cell.squared_distance,
+                                                            centroid.mean_squared_radius) != 0
+                                    ? 0
+                                    : 8);
       const float squared_tangent = squared_distance - ball_distance * ball_distance;
       const float tangent = compute_root(squared_tangent);
 #pragma GCC unroll 1
@@ -159,13 +175,11 @@ class TileKernelTemplate {
     // 8 times a projection is the sum of all weights, less twice those of the differing signs.
     const float weight_scale = kWeightNorm / distance;
     const float half_sum = prepare_weights(scan.query, centroid, weight_scale, test) / 2 + 1;
-    std::int32_t max_sums[kCount];
 #pragma GCC unroll 1
     for (std::size_t tile = 0; tile < kCount; ++tile) {
       const float max_sum = half_sum - 4 * weight_scale * (projections[tile] + kNoProjection);
-      max_sums[tile] = static_cast<std::int32_t>(select_min(select_max(max_sum, -1), 1024));
+      test.max_sums[tile] = static_cast<std::int32_t>(select_min(select_max(max_sum, -1), 1024));
     }
-    for (std::size_t tile = 0; tile < kCount; ++tile) test.max_sums[tile] = max_sums[tile];
     return tile_mask;
   }
 
@@ -213,6 +227,7 @@ class TileKernelTemplate {
         test.begin_rank = __builtin_ctz(tile_mask | 1U << test.end_rank);
         if (scan.skips_codes) continue;
         const std::uint32_t first_listed = test.first_tile + test.begin_rank;
+#pragma GCC unroll 1
         for (std::uint32_t tile = 0; tile < kMaxExtentTileCount; ++tile)
           listed_tiles[listed_count + tile] = first_listed + tile;
         listed_count += test.end_rank - test.begin_rank;

@@ -63,14 +63,20 @@ struct RankedCenter {
 // Admits a centroid if its radius reaches within `distance` of the query, and if its squared
 // distance is at most `limit`, or exceeds its mean squared radius by at most `max_excess`.
 struct CenterLimits {
-  [[gnu::always_inline]] bool admits_gap(float squared_distance, const Centroid& centroid) const {
-    return (squared_distance <= limit) |
-           (squared_distance <= centroid.mean_squared_radius + max_excess);
+  // `Value` is float, or a vector of floats for several centroids. An admitted lane is -1.
+  template <typename Value>
+  [[gnu::always_inline]] auto admits_gap(Value squared_distance, Value mean_squared_radius) const {
+    return (squared_distance <= limit) | (squared_distance <= mean_squared_radius + max_excess);
+  }
+  template <typename Value>
+  [[gnu::always_inline]] auto admits_center(Value squared_distance, Value max_radius,
+                                            Value mean_squared_radius) const {
+    const Value reach = distance + max_radius;
+    return admits_gap(squared_distance, mean_squared_radius) & (squared_distance <= reach * reach);
   }
   [[gnu::always_inline]] bool admits_center(float squared_distance,
                                             const Centroid& centroid) const {
-    const float reach = distance + centroid.max_radius;
-    return admits_gap(squared_distance, centroid) & (squared_distance <= reach * reach);
+    return admits_center(squared_distance, centroid.max_radius, centroid.mean_squared_radius) != 0;
   }
 
   float distance;
@@ -96,7 +102,7 @@ struct TileMatches {
 };
 
 // One scan ends after this many extents, or soon after this many tiles with a match.
-inline constexpr std::size_t kMaxScannedExtentCount = 128;
+inline constexpr std::size_t kMaxScannedExtentCount = 384;
 inline constexpr std::size_t kMaxMatchCount = 512;
 inline constexpr std::size_t kMatchCapacity = kMaxMatchCount + 10 * kMaxExtentTileCount;
 // Kernels read this many elements beyond the end of a list, and only prefetch what those name.

@@ -66,19 +66,20 @@ struct Avx2Tiles {
       }
     }
 
-    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
-      const __m256i sums =
-          _mm256_add_epi16(add_lanes(_mm256_adds_epu8(sum_rows(tile, 0), sum_rows(tile, 2))),
-                           add_lanes(_mm256_adds_epu8(sum_rows(tile, 1), sum_rows(tile, 3))));
+    std::uint32_t match_tile(const SignTile& tile, std::int32_t max_sum) const {
+      const __m256i even = _mm256_adds_epu8(sum_rows(tile, 0), sum_rows(tile, 2));
+      const __m256i odd = _mm256_adds_epu8(sum_rows(tile, 1), sum_rows(tile, 3));
+      // Each has two partial sums for 8 slots, one in each 128-bit lane.
+      const __m256i low =
+          _mm256_maddubs_epi16(_mm256_unpacklo_epi8(even, odd), _mm256_set1_epi8(1));
+      const __m256i high =
+          _mm256_maddubs_epi16(_mm256_unpackhi_epi8(even, odd), _mm256_set1_epi8(1));
+      const __m256i sums = _mm256_add_epi16(_mm256_blend_epi32(low, high, 0xF0),
+                                            _mm256_permute2x128_si256(low, high, 0x21));
       return collect_words(_mm256_cmpgt_epi16(sums, _mm256_set1_epi16(max_sum))) ^ 0xFFFF;
     }
 
    private:
-    static __m256i add_lanes(__m256i bytes) {
-      return _mm256_add_epi16(_mm256_cvtepu8_epi16(_mm256_castsi256_si128(bytes)),
-                              _mm256_cvtepu8_epi16(_mm256_extracti128_si256(bytes, 1)));
-    }
-
     __m256i sum_rows(const SignTile& tile, int pair) const {
       const __m256i nibble_mask = _mm256_set1_epi8(15);
       const __m256i bits = load_register(tile.bytes[2 * pair]) ^ signs_[pair];

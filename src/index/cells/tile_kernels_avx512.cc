@@ -66,14 +66,15 @@ struct Avx512Tiles {
       }
     }
 
-    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
+    std::uint32_t match_tile(const SignTile& tile, std::int32_t max_sum) const {
       const __m512i bytes = _mm512_adds_epu8(sum_rows(tile, 0), sum_rows(tile, 1));
-      const __m512i words =
-          _mm512_add_epi16(_mm512_cvtepu8_epi16(_mm512_castsi512_si256(bytes)),
-                           _mm512_cvtepu8_epi16(_mm512_extracti64x4_epi64(bytes, 1)));
-      const __m256i sums =
-          _mm256_add_epi16(_mm512_castsi512_si256(words), _mm512_extracti64x4_epi64(words, 1));
-      return _mm256_cmple_epi16_mask(sums, _mm256_set1_epi16(max_sum));
+      // The two shuffles put the four bytes of each slot into one 32-bit lane.
+      const __m512i quarters = _mm512_permutexvar_epi32(
+          _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15), bytes);
+      const __m512i slots = _mm512_shuffle_epi8(
+          quarters, _mm512_set4_epi32(0x0F0B0703, 0x0E0A0602, 0x0D090501, 0x0C080400));
+      const __m512i sums = _mm512_dpbusd_epi32(_mm512_setzero_si512(), slots, _mm512_set1_epi8(1));
+      return _mm512_cmple_epi32_mask(sums, _mm512_set1_epi32(max_sum));
     }
 
    private:

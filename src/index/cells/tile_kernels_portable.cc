@@ -35,7 +35,7 @@ struct PortableTiles {
       }
     }
 
-    std::uint32_t match_tile(const SignTile& tile, std::int16_t max_sum) const {
+    std::uint32_t match_tile(const SignTile& tile, std::int32_t max_sum) const {
       std::uint32_t mask = 0;
       for (std::size_t slot = 0; slot < kTileSize; ++slot) {
         const auto sum_row = [&](std::size_t row) {

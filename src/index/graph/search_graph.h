@@ -28,7 +28,7 @@ inline constexpr std::size_t kLayerCount = 6;
 
 // The Euclidean distance of two unit vectors.
 inline float convert_to_length(float cosine) { return std::sqrt(std::max(2 - 2 * cosine, 0.0F)); }
-inline float convert_to_cosine(float length) { return 1 - length * length / 2; }
+constexpr float convert_to_cosine(float length) { return 1 - length * length / 2; }
 
 // A Euclidean length in one byte: 0, or a float with 3 exponent and 5 mantissa bits in (2^-7, 2).
 using LengthCode = std::uint8_t;

@@ -7,11 +7,19 @@ namespace {
 
 constexpr std::size_t kScoredChunkSize = 16;
 constexpr std::size_t kScoredPrefetchDistance = 64;
+// The first cells rarely shrink a ball that earlier hits have bounded.
+constexpr std::size_t kBoundedBatchSize = 32;
 constexpr std::size_t kOpenedChunkSize = 16;
 constexpr std::size_t kMaxDeferredNodeCount = 8192;
 constexpr std::size_t kNodesPerCharge = 1024;
 // The node filter's first rejections are the nearest ones, and get an estimate for routing.
 constexpr std::size_t kMaxHiddenNodeCount = 2048;
+constexpr std::array<float, 256> kMinMemberCosines = [] {
+  std::array<float, 256> cosines{};
+  for (std::size_t code = 0; code < cosines.size(); ++code)
+    cosines[code] = graph::convert_to_cosine(graph::decode_length(code));
+  return cosines;
+}();
 
 }  // namespace
 
@@ -33,7 +41,8 @@ cells::CellQuery CellScorer::make_cell_query() const {
   const index::SearchQuery& query = matcher_.get_query();
   return {.vector = simd::rotate_vector(query.vector),
           .max_base_distances = query.max_base_distances,
-          .budget = query.budget};
+          .budget = query.budget,
+          .first_batch_size = std::isfinite(matcher_.get_score_bound()) ? kBoundedBatchSize : 2};
 }
 
 void CellScorer::update_balls() {
@@ -102,6 +111,34 @@ void CellScorer::finish_scan() {
   open_nodes(buffers_->deferred_nodes);
 }
 
+inline void CellScorer::select_candidates(std::span<const std::uint32_t> indexes,
+                                          float urgent_cosine) {
+  std::array<float, kScoredChunkSize> cosines{};
+  simd::gather_cosines(matcher_.get_components(), layer_.vectors.data(), indexes, cosines.data());
+  std::array<float, kScoredChunkSize> min_cosines{};
+  const graph::Node* const nodes = layer_.nodes.data();
+  for (std::size_t rank = 0; rank < indexes.size(); ++rank)
+    min_cosines[rank] = kMinMemberCosines[nodes[indexes[rank]].radius];
+  // The compiler vectorizes this loop, which has a square root for each node.
+  std::array<std::int32_t, kScoredChunkSize> reaches{};
+  for (const cells::Ball ball : get_balls()) {
+#pragma GCC unroll 1
+    for (std::size_t rank = 0; rank < kScoredChunkSize; ++rank)
+      reaches[rank] |= static_cast<int>(
+          cells::may_reach_ball(cosines[rank], min_cosines[rank], ball, cells::kNodeStage));
+  }
+  std::array<std::uint8_t, kScoredChunkSize> ranks;
+  std::size_t count = 0;
+  for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+    ranks[count] = rank;
+    count += reaches[rank];
+  }
+  for (const std::size_t rank : std::span(ranks).first(count)) {
+    (cosines[rank] > urgent_cosine ? buffers_->urgent_nodes : buffers_->deferred_nodes)
+        .push_back({indexes[rank], cosines[rank], min_cosines[rank]});
+  }
+}
+
 void CellScorer::score_admitted_nodes(std::span<const std::uint32_t> nodes) {
   CountedVector<Candidate>& urgent_nodes = buffers_->urgent_nodes;
   for (std::span remaining = nodes; !remaining.empty() && !is_stopped();) {
@@ -117,14 +154,7 @@ void CellScorer::score_admitted_nodes(std::span<const std::uint32_t> nodes) {
       }
       const std::span chunk =
           indexes.subspan(begin, std::min(kScoredChunkSize, indexes.size() - begin));
-      std::array<float, kScoredChunkSize> cosines;
-      simd::gather_cosines(matcher_.get_components(), layer_.vectors.data(), chunk, cosines.data());
-      for (std::size_t rank = 0; rank < chunk.size(); ++rank) {
-        const Candidate node{chunk[rank], cosines[rank],
-                             get_min_member_cosine(layer_.nodes[chunk[rank]])};
-        if (may_reach_balls(node))
-          (node.cosine > urgent_cosine ? urgent_nodes : buffers_->deferred_nodes).push_back(node);
-      }
+      select_candidates(chunk, urgent_cosine);
     }
     node_count_ += indexes.size();
     matcher_.charge_work(indexes.size() * kCellNodeCost);

@@ -52,6 +52,8 @@ class CellScorer final : public cells::NodeScorer {
                               std::span<const std::uint32_t> admitted_nodes);
   // Unlike the nodes of a cell, these may be free.
   void score_summary_nodes(std::vector<std::uint32_t> nodes);
+  // Scores a few nodes, and adds those that may reach a ball to the buffers.
+  void select_candidates(std::span<const std::uint32_t> indexes, float urgent_cosine);
   void score_admitted_nodes(std::span<const std::uint32_t> nodes);
   bool may_reach_balls(const Candidate& node) const;
   // Clears `nodes`.
