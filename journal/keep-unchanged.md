@@ -44,6 +44,23 @@ local delta or in the open one. The log replaces either source. If no intact cop
 
 The price: while the store is down, a replacement with an imported or expired hot image gets 503. While it hangs, so does one with any image of a snapshot, until the node has noticed that.
 
+Measured with random replacements of 3 unchanged hot images among 90,000, for 4 s each, in alternating runs. The cluster, MinIO and a Python client shared 4 vCPUs of a busy
+machine, and the client probably limits the rates before the change. One run is missing, because MinIO did not start. No request failed.
+
+| Source of the vectors | Version | Replacements/s, closed loop | p50 at 100/s, ms | p99 at 100/s, ms |
+|---|---|---|---|---|
+| Row files (an import) | Before | 1304, 1433, 1908 | 3.3, 4.5, 3.5 | 8.3, 22.3, 12.2 |
+| | Now | 527, 526, 362 | 6.2, 7.3, 8.6 | 17.2, 32.0, 44.3 |
+| Deltas | Before | 1484, 1467, 2004 | 3.1, 3.1, 3.5 | 81.2, 9.1, 8.7 |
+| | Now | 1029, 1130, 1246 | 3.8, 4.5, 4.6 | 8.8, 17.0, 16.1 |
+| The log (no snapshot yet) | Before | 1191, 1380, 1781 | 4.6, 6.1, 4.1 | 22.0, 107.8, 16.6 |
+| | Now | 646, 718 | 5.2, 6.7 | 14.2, 28.5 |
+| The same, trimmed, with chunks of 256 KiB | Before | 1646, 1368, 1243 | 4.3, 4.1, 4.9 | 15.0, 17.7, 64.7 |
+| | Now | 686, 672, 667 | 12.6, 5.9, 7.5 | 32.2, 24.5, 27.6 |
+
+A hot image costs its node about 0.35 ms more CPU from a file. From a row file it also costs one request to the store, for which MinIO took 1.1 ms of CPU, and S3 would add its latency, which was not
+measured. Cold images cost nothing more. Decoding the whole delta into new buffers took 2.8 ms for each image, and allowed 370 replacements per second.
+
 **A wrong guess:** the gateway first found the node by routing the new vector. Equal codes do not imply one partition, so the node now searches its segments for the position.
 
 ## What the tests found
