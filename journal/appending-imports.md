@@ -37,20 +37,35 @@ change a routing node. The command now cancels that job in an update of its own.
 **Left open.** A staged delisting reaches only segments that the import builds. The command sends the delistings again after the commit, for the images that their
 products already had. Sending them before the commit would outlast an abort.
 
-## Open: an imported image that was removed through its product
+## An imported image that was removed through its product (K85)
 
-A row is skipped if a search node lists its ID, or a record names its ID, product or merchant. An imported image whose product was deleted meets neither condition when the new row has another product.
-Test: `test_append_restores_moved_image.py`. These options were judged on paper:
+A row was skipped if a search node listed its ID, or a record named its ID, product or merchant. A bulk-imported image whose product was deleted meets neither condition when the new row has
+another product. The right answer depends on the case:
+
+| The same row | Answer |
+|---|---|
+| As an upload, with any version | Accepted: the version of the removed product says nothing about the row's product, and an upload is newer than the removal |
+| In a repeated append | Skipped: "repeating it changes nothing" |
+| In other files | Skipped: an import is older than every write, so the row met an existing ID, and the removal came afterwards |
 
 | Option | Verdict |
 |---|---|
-| Search nodes list masked rows too | Rejected. A rebuild drops them, and an erasure forces one, so the result would depend on timing |
+| **Recognize a repetition by the manifest's updates in the log** | Built, and independent of timing. The command reads those records anyway. An append that skips every row has no plan, so it puts the checksum of its rows into the preparation before it commits |
+| The same with the preparation's signature alone | Rejected. It covers 4 KiB at each end of a file, so a file with other rows between them would be skipped whole |
+| **Search nodes list masked rows too** | Built, although it was first rejected because a rebuild drops them: it only ever skips rows that must be skipped. The first listing has all rows, and a second one only the IDs that it found, so new images cost no more requests |
+| The same for segments older than `--base-position` | Not built. A mask has no position, and one before the base must not count. Files that reflect the base have the stored product anyway |
 | Read the earlier import's row files | Rejected. Merges drop the masked rows there too, and garbage collection deletes the originals |
-| Skip every unknown ID after a product's deletion | Rejected. It would drop new images |
-| Keep each append's input signature, and end a repeated command at once | Needs a field in `AppendedImport`, and misses other files with the same row |
+| Skip or refuse every unknown ID once a build has dropped imported rows | Rejected. That holds in every cluster with a feed, and the way out, `--base-position`, would drop the remaining protection |
+| Builders append a deletion of the imported IDs that they drop | Rejected. It has a later position than the removal, so it would delete an upload or an append with a base between the two, and builds would depend on space in the log |
 | Store the IDs that masks remove from imported rows | Complete, but a new format |
 
-The last needs each build that drops imported rows to write their IDs with the masking position, for `--base-position`. Merges, splits, backups and garbage collection must carry those sets, and the ID listing must
+**The remainder needs that format.** Import either image 1 or image 2 into product 5, delete the product and rebuild. After garbage collection the two clusters differ only in a checksum of the whole input,
+yet a row with image 1 must be skipped in one and added in the other. Test: `test_append_restores_moved_image.py`.
+
+**Nearly a loss of data:** a first version stored the base position of an empty append in `AppendedImport`. Builders search the appends with a base by their first position, which is 0 for
+an empty one, so the search could have missed a real one and applied old deletions to its rows. The detector reads that position from the logged preparation instead.
+
+The format needs each build that drops imported rows to write their IDs with the masking position, for `--base-position`. Merges, splits, backups and garbage collection must carry those sets, and the ID listing must
 return them with the rows that are still masked. They cost up to 16 bytes per removed image, and an erasure would leave the IDs of its product's images behind.
 
 ## Measured

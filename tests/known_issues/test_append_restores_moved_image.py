@@ -2,17 +2,33 @@
 
 import pytest
 
-from tests.integration.test_import_append import append_rows, list_images, make_old_images
+from tests.integration.test_append_moved_images import MOVED_ROWS, delete_product
+from tests.integration.test_import_append import (
+    append_rows,
+    list_images,
+    make_old_images,
+    wait_for_writes,
+)
 from tests.known_issues.expectation import check_promise, known_issue
 
-MOVED = pytest.param(4, marks=known_issue(reason="the log does not list a product's imported IDs"))
+REBUILD_ISSUE = known_issue(reason="nothing stores the IDs of the rows that a build has dropped")
+BASE_ISSUE = known_issue(reason="a segment does not store the positions of its masks")
 
 
-@pytest.mark.parametrize("row_product_id", [5, MOVED])
-def test_repeated_append_skips_an_image_of_a_deleted_product(cluster, tmp_path, row_product_id):
-    append_rows(cluster, tmp_path, make_old_images([1], product_id=5))
-    rows = make_old_images([1], product_id=row_product_id)
-    assert append_rows(cluster, tmp_path, rows) == (0, 1, 0)
-    cluster.gateway.write_items("/v1/products/delete", "product_ids", [5])
-    append_rows(cluster, tmp_path, rows)
+@pytest.mark.parametrize(
+    "trigger",
+    [
+        "none",
+        pytest.param("rebuild", marks=REBUILD_ISSUE),
+        pytest.param("base_position", marks=BASE_ISSUE),
+    ],
+)
+def test_append_skips_an_image_of_a_deleted_product(cluster, tmp_path, trigger):
+    stored_rows = [*make_old_images([1], product_id=5), *make_old_images(range(100, 200))]
+    append_rows(cluster, tmp_path, stored_rows)
+    base_position = wait_for_writes(cluster.gateway) if trigger == "base_position" else 0
+    delete_product(cluster)
+    if trigger == "rebuild":
+        cluster.gateway.run_rebuild()
+    append_rows(cluster, tmp_path, MOVED_ROWS, "--base-position", base_position)
     check_promise(1 not in list_images(cluster.gateway), "image_id=1 exists again")

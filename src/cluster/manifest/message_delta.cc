@@ -295,4 +295,24 @@ Result<SharedMessage> apply_delta(const SharedMessage& base, const pb::MessageDe
   return attach_elements(std::move(message), std::move(borrowed));
 }
 
+void read_changed_parts(const pb::MessageDelta& delta, Message& message) {
+  message.ParseFromString(delta.scalars());
+  const Reflection& reflection = *message.GetReflection();
+  for (const pb::MessageDelta::Field& change : delta.fields()) {
+    const FieldDescriptor* field =
+        message.GetDescriptor()->FindFieldByNumber(static_cast<int>(change.number()));
+    if (!is_shared_field(field)) continue;
+    for (const Piece& piece : change.pieces()) {
+      if (piece.has_unchanged_count()) continue;
+      Message& element = field->is_repeated() ? *reflection.AddMessage(&message, field)
+                                              : *reflection.MutableMessage(&message, field);
+      if (piece.has_delta()) {
+        read_changed_parts(piece.delta(), element);
+      } else {
+        element.ParseFromString(piece.added());
+      }
+    }
+  }
+}
+
 }  // namespace kestrel::manifest

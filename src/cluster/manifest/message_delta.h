@@ -24,4 +24,8 @@ void copy_scalars(const google::protobuf::Message& source, google::protobuf::Mes
 // changed message. Returns kFailedPrecondition if `delta` does not fit `base`.
 Result<SharedMessage> apply_delta(const SharedMessage& base, const pb::MessageDelta& delta);
 
+// Fills the empty `message` with what a valid `delta` shows without its base: the added
+// submessages, and the scalars of the changed ones.
+void read_changed_parts(const pb::MessageDelta& delta, google::protobuf::Message& message);
+
 }  // namespace kestrel::manifest

@@ -20,6 +20,7 @@
 #include "tools/import/local_workspace.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/repeated_append.h"
 #include "tools/import/row_marks.h"
 #include "tools/import/row_tags.h"
 #include "tools/import/snapshot_version.h"
@@ -349,6 +350,12 @@ class Importer {
                                          {.base_position = preparation_.base_position(),
                                           .preparation_id = preparation_.id(),
                                           .read_input = make_input_reader(context, input.scan)}));
+    const auto record_input = [&](pb::Manifest& next) {
+      RETURN_IF_ERROR(check_preparation(next));
+      record_empty_append_input(input.scan, *next.mutable_import_preparation());
+      return Status();
+    };
+    RETURN_IF_ERROR(update_manifest(record_input).status());
     return update_manifest([&](pb::Manifest& next) {
              RETURN_IF_ERROR(check_preparation(next));
              commit_empty_append(input.rows, next);

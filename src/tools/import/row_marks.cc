@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "cluster/record/row_overrides.h"
 #include "tools/import/catalog_import.h"
+#include "tools/import/repeated_append.h"
 #include "tools/import/stored_images.h"
 
 namespace kestrel::bulk_import {
@@ -51,15 +52,18 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
     std::vector<ImageId> distinct_ids = rows.image_ids;
     sort_in_parallel(thread_count, std::span(distinct_ids), std::identity());
     distinct_ids.erase(std::unique(distinct_ids.begin(), distinct_ids.end()), distinct_ids.end());
-    ASSIGN_OR_RETURN(const std::vector<bool> are_stored,
-                     find_stored_images(client, credentials, distinct_ids, context.check_active));
+    ASSIGN_OR_RETURN(
+        const std::vector<StoredState> states,
+        find_stored_images(client, credentials, distinct_ids, base_position, context.check_active));
 
     ASSIGN_OR_RETURN(const auto commit, client.confirm_commit(make_deadline(kMarkLogTimeout)));
     record::RowOverrides overrides(distinct_ids, rows.product_ids, rows.merchant_ids, 0);
+    RepetitionDetector repetition(scan, base_position);
     RETURN_IF_ERROR(
         client.read_records({base_position, commit.commit_position(), /*with_vectors=*/false},
                             [&](const pb::Record& record) {
                               overrides.add_write(record.write());
+                              repetition.add_write(record.write());
                               if (!record.write().has_scan_page()) return Status();
                               // Builders apply the pages of a late deletion, also of one that never
                               // finishes.
@@ -68,6 +72,8 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
                               overrides.add_write(deletion);
                               return Status();
                             }));
+    ASSIGN_OR_RETURN(const auto latest, client.get_manifest(make_deadline(kMarkLogTimeout)));
+    const bool is_repetition = repetition.is_repetition(latest.manifest());
     // A build replays every later change of a listing.
     ASSIGN_OR_RETURN(record::IdFlags delisted,
                      find_delisted_products(client, rows.product_ids, commit.commit_position()));
@@ -76,9 +82,11 @@ Result<BucketedObjects> mark_rows(log_client::LogClient& client,
 
     const auto find_kind = [&](std::size_t index) -> std::optional<RowMark::Kind> {
       const ImageId id = rows.image_ids[index];
-      if (are_stored[std::ranges::lower_bound(distinct_ids, id) - distinct_ids.begin()])
-        return RowMark::kExisting;
-      if (overrides.contains(id, rows.product_ids[index], rows.merchant_ids[index]))
+      const StoredState state =
+          states[std::ranges::lower_bound(distinct_ids, id) - distinct_ids.begin()];
+      if (state == StoredState::kExisting) return RowMark::kExisting;
+      if (state == StoredState::kRemoved || is_repetition ||
+          overrides.contains(id, rows.product_ids[index], rows.merchant_ids[index]))
         return RowMark::kRemoved;
       if (delisted.get_flag(rows.product_ids[index])) return RowMark::kDelisted;
       return std::nullopt;

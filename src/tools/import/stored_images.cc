@@ -20,14 +20,50 @@ constexpr auto kListingRetryInterval = std::chrono::milliseconds(500);
 // The listing takes CPU time and page reads from searches, so few pages are in flight.
 constexpr std::size_t kListingThreadCount = 4;
 
+// The requested IDs that the listings have had.
+struct ListedIds {
+  std::vector<bool> in_any_segment;
+  // Such a segment was built at or after the base position, so each of its masks follows that.
+  std::vector<bool> in_new_segment;
+};
+
+struct ListingOptions {
+  bool includes_masked_rows = false;
+  LogPosition base_position = 0;
+};
+
 class StoredImageFinder {
  public:
   StoredImageFinder(log_client::LogClient& client, const rpc::Credentials& credentials,
-                    std::span<const ImageId> image_ids)
+                    std::span<const ImageId> image_ids, ListingOptions options)
       : client_(client),
         credentials_(credentials),
         image_ids_(image_ids),
-        flags_(image_ids.size()) {}
+        options_(options),
+        flags_{std::vector<bool>(image_ids.size()), std::vector<bool>(image_ids.size())} {}
+
+  Result<ListedIds> list_ids(const std::function<Status()>& check_active) {
+    // An image only moves from the hot to the cold tier, so in this order no handoff hides it.
+    for (const Tier tier : {Tier::kHot, Tier::kCold})
+      RETURN_IF_ERROR(list_tier(tier, check_active));
+    const MutexLock lock(mutex_);
+    return std::move(flags_);
+  }
+
+ private:
+  struct Listing {
+    pb::IdCursor cursor;
+    bool is_finished = false;
+    std::uint64_t failure_count = 0;  // Selects the replica.
+  };
+
+  struct Target {
+    Tier tier;
+    const pb::Manifest& manifest;
+    const pb::Partition& partition;
+    const pb::Segment& segment;
+    Listing& listing;
+  };
 
   // Reads the manifest again until it has listed all of one version's segments.
   Status list_tier(Tier tier, const std::function<Status()>& check_active) {
@@ -55,26 +91,6 @@ class StoredImageFinder {
     }
   }
 
-  std::vector<bool> take_flags() {
-    const MutexLock lock(mutex_);
-    return std::move(flags_);
-  }
-
- private:
-  struct Listing {
-    pb::IdCursor cursor;
-    bool is_finished = false;
-    std::uint64_t failure_count = 0;  // Selects the replica.
-  };
-
-  struct Target {
-    Tier tier;
-    const pb::Manifest& manifest;
-    const pb::Partition& partition;
-    const pb::Segment& segment;
-    Listing& listing;
-  };
-
   Status list_segment(const Target& target) {
     Listing& listing = target.listing;
     const auto& replicas = target.partition.replicas();
@@ -98,9 +114,9 @@ class StoredImageFinder {
         continue;
       }
       failure_count = 0;
-      add_page(*page);
+      add_page(*page, target.segment.reflected_position() >= options_.base_position);
       listing.cursor = page->next_cursor();
-      listing.is_finished = !page->has_next_cursor();
+      listing.is_finished = !page->has_next_cursor() || listing.cursor.has_listed_images();
     }
     return {};
   }
@@ -116,7 +132,7 @@ class StoredImageFinder {
     request.set_read_position(commit.commit_position());
     request.set_timeout_us(kIdPageTimeout / std::chrono::microseconds(1));
     request.set_client_id(kRecallClientId);
-    request.mutable_list_ids()->set_lists_undeleted_images(true);
+    request.mutable_list_ids()->set_lists_undeleted_images(!options_.includes_masked_rows);
     *request.mutable_list_ids()->mutable_cursor() = target.listing.cursor;
     ASSIGN_OR_RETURN(
         pb::ReadResponse response,
@@ -136,7 +152,7 @@ class StoredImageFinder {
         .first->second;
   }
 
-  void add_page(const pb::IdPage& page) {
+  void add_page(const pb::IdPage& page, bool is_new_segment) {
     std::vector<ImageId> ids;
     ids.reserve(page.image_id_deltas_size());
     for (ImageId id = 0; const std::int64_t delta : page.image_id_deltas())
@@ -154,29 +170,50 @@ class StoredImageFinder {
       if (image_ids_[index] == id) indexes.push_back(index);
     }
     const MutexLock lock(mutex_);
-    for (const std::size_t index : indexes) flags_[index] = true;
+    for (const std::size_t index : indexes) {
+      flags_.in_any_segment[index] = true;
+      if (is_new_segment) flags_.in_new_segment[index] = true;
+    }
   }
 
   log_client::LogClient& client_;
   const rpc::Credentials& credentials_;
   const std::span<const ImageId> image_ids_;
+  const ListingOptions options_;
   rpc::EventLoop loop_;
   Mutex mutex_;  // Guards the fields below.
-  std::vector<bool> flags_;
+  ListedIds flags_;
   std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;  // By name and address.
 };
 
 }  // namespace
 
-Result<std::vector<bool>> find_stored_images(log_client::LogClient& client,
-                                             const rpc::Credentials& credentials,
-                                             std::span<const ImageId> image_ids,
-                                             const std::function<Status()>& check_active) {
-  StoredImageFinder finder(client, credentials, image_ids);
-  // An image only moves from the hot to the cold tier, so in this order no handoff hides it.
-  for (const Tier tier : {Tier::kHot, Tier::kCold})
-    RETURN_IF_ERROR(finder.list_tier(tier, check_active));
-  return finder.take_flags();
+Result<std::vector<StoredState>> find_stored_images(log_client::LogClient& client,
+                                                    const rpc::Credentials& credentials,
+                                                    std::span<const ImageId> image_ids,
+                                                    LogPosition base_position,
+                                                    const std::function<Status()>& check_active) {
+  ASSIGN_OR_RETURN(const ListedIds held,
+                   StoredImageFinder(client, credentials, image_ids,
+                                     {.includes_masked_rows = true, .base_position = base_position})
+                       .list_ids(check_active));
+  // New images need no second listing.
+  std::vector<ImageId> held_ids;
+  for (std::size_t index = 0; index < image_ids.size(); ++index) {
+    if (held.in_any_segment[index]) held_ids.push_back(image_ids[index]);
+  }
+  ASSIGN_OR_RETURN(const ListedIds unmasked,
+                   StoredImageFinder(client, credentials, held_ids, {}).list_ids(check_active));
+  std::vector<StoredState> states(image_ids.size(), StoredState::kUnknown);
+  for (std::size_t index = 0, held_index = 0; index < image_ids.size(); ++index) {
+    if (!held.in_any_segment[index]) continue;
+    if (unmasked.in_any_segment[held_index++]) {
+      states[index] = StoredState::kExisting;
+    } else if (held.in_new_segment[index]) {
+      states[index] = StoredState::kRemoved;
+    }
+  }
+  return states;
 }
 
 }  // namespace kestrel::bulk_import

@@ -8,12 +8,18 @@
 
 namespace kestrel::bulk_import {
 
-// Returns one flag for each of the ascending, distinct `image_ids`. It is set for every image that
-// exists throughout the call, and for none that never does. Waits while a partition has no replica
-// that answers, and returns the first error of `check_active`, which it calls meanwhile.
-Result<std::vector<bool>> find_stored_images(log_client::LogClient& client,
-                                             const rpc::Credentials& credentials,
-                                             std::span<const ImageId> image_ids,
-                                             const std::function<Status()>& check_active);
+enum class StoredState : std::uint8_t {
+  kUnknown,
+  kExisting,  // Holds for every image that exists throughout the call, and none that never does.
+  kRemoved,   // A write after `base_position` has masked a row that its segment still has.
+};
+
+// Returns the state of each of the ascending, distinct `image_ids`. Waits while a partition has no
+// replica that answers, and returns the first error of `check_active`, which it calls meanwhile.
+Result<std::vector<StoredState>> find_stored_images(log_client::LogClient& client,
+                                                    const rpc::Credentials& credentials,
+                                                    std::span<const ImageId> image_ids,
+                                                    LogPosition base_position,
+                                                    const std::function<Status()>& check_active);
 
 }  // namespace kestrel::bulk_import
