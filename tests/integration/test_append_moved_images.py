@@ -45,7 +45,9 @@ def test_repeated_append_skips_an_erased_image(cluster, tmp_path, new_ids):
     append_rows(cluster, tmp_path, make_old_images([1], product_id=5))
     rows = [*MOVED_ROWS, *make_old_images(new_ids)]
     assert append_rows(cluster, tmp_path, rows) == (len(new_ids), 1, 0)
-    wait_until_done(gateway, gateway.call_endpoint("POST", "/v1/admin/erasures", {"product_ids": [5]})["id"])
+    wait_until_done(
+        gateway, gateway.call_endpoint("POST", "/v1/admin/erasures", {"product_ids": [5]})["id"]
+    )
     assert append_rows(cluster, tmp_path, rows[::-1]) == (0, len(new_ids), 1)
     assert list(list_images(gateway)) == new_ids
     # These files claim to be newer than the erasure.
