@@ -344,3 +344,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [v-testing-imports-and-lookups](v-testing-imports-and-lookups.md): Independent tests of Parquet, snapshot versions, ID filters, fairness and the projection
 - [following-the-manual](following-the-manual.md): A new operator follows the deployment and every runbook
 - [v-finished-read-waits-for-slot](v-finished-read-waits-for-slot.md): A finished read stayed in the queue for cold slots, and corrupted the heap
+- [uncommitted-cancellation](uncommitted-cancellation.md): An uncommitted cancellation delayed a handoff by 15 minutes

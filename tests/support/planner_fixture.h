@@ -96,7 +96,8 @@ class PlannerFixture : public testing::Test {
         Planner& planner =
             planners.try_emplace(name, PlannerOptions{name, "hash", settings, hot_node_names})
                 .first->second;
-        if (auto next = planner.plan_next_manifest(current, log, statuses, now_ms))
+        const auto next = planner.plan_next_manifest(current, log, statuses, now_ms);
+        if (next && !(loses_cancellations && !planner.list_blocked_jobs().empty()))
           commit_manifest(*next);
       }
     }
@@ -149,6 +150,7 @@ class PlannerFixture : public testing::Test {
 
   config::Settings settings;
   std::vector<std::string> hot_node_names;
+  bool loses_cancellations = false;  // No update commits while its planner reports a blocked job.
   std::map<std::string, FakeNode> nodes;
   std::map<std::string, Planner> planners;
   pb::Manifest current;

@@ -195,9 +195,13 @@ void BlockedJobs::record_cancellation(const ClusterView& view, const pb::Job& jo
   Backoff& backoff = backoffs_[job.partition_id()];
   const bool is_handoff = job.kind() == pb::JOB_KIND_HANDOFF;
   const TimeMs first_delay_ms = is_handoff ? kFirstHandoffBackoffMs : kFirstRewriteBackoffMs;
-  backoff.retry_time_ms = view.nodes.get_observed_time_ms() +
-                          std::min(first_delay_ms << backoff.cancellation_count, kMaxLoadTimeoutMs);
-  backoff.cancellation_count = std::min(backoff.cancellation_count + 1, kMaxCancellationCount);
+  // Each plan cancels the job again until the log has committed one of those plans.
+  if (std::exchange(backoff.job_id, job.id()) != job.id()) {
+    backoff.retry_time_ms =
+        view.nodes.get_observed_time_ms() +
+        std::min(first_delay_ms << backoff.cancellation_count, kMaxLoadTimeoutMs);
+    backoff.cancellation_count = std::min(backoff.cancellation_count + 1, kMaxCancellationCount);
+  }
   backoff.message = std::move(message);
   if (is_handoff) return;
   const Tier tier = manifest::get_tier(job.tasks(0).build());

@@ -53,6 +53,7 @@ class BlockedJobs {
  private:
   struct Backoff {
     int cancellation_count = 0;
+    std::uint64_t job_id = 0;  // The last cancelled job.
     TimeMs retry_time_ms = 0;
     SegmentId segment_id = 0;  // The partition's first one, which its next rewrite replaces.
     std::string message;

@@ -69,6 +69,25 @@ TEST_F(BlockedJobTest, HandoffIntoFullDisksIsReportedAndFinishesAfterDeletes) {
   EXPECT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
 }
 
+TEST_F(BlockedJobTest, UncommittedCancellationDoesNotLengthenTheBackoff) {
+  start_cluster(2, 20e9);
+  upload_allowed_rows(70'000'000);
+  request_handoff(log.position);
+  ASSERT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
+  upload_allowed_rows(50'000'000);
+  request_handoff(log.position);
+  loses_cancellations = true;
+  for (int step = 0; step < 3000 && list_blocked_jobs().empty(); ++step) run_for_seconds(1);
+  run_for_seconds(30);
+  ASSERT_NE(manifest::find_job(current, pb::JOB_KIND_HANDOFF), nullptr);
+  loses_cancellations = false;
+  const std::uint64_t job_id = manifest::find_job(current, pb::JOB_KIND_HANDOFF)->id();
+  run_for_seconds(5);
+  const pb::Job* retry = manifest::find_job(current, pb::JOB_KIND_HANDOFF);
+  ASSERT_NE(retry, nullptr);
+  EXPECT_GT(retry->id(), job_id);
+}
+
 TEST_F(BlockedJobTest, CorruptPartitionOfDeadReplicasIsRebuilt) {
   start_cluster(4);
   upload_allowed_rows(1'000'000);
