@@ -345,3 +345,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [following-the-manual](following-the-manual.md): A new operator follows the deployment and every runbook
 - [v-finished-read-waits-for-slot](v-finished-read-waits-for-slot.md): A finished read stayed in the queue for cold slots, and corrupted the heap
 - [uncommitted-cancellation](uncommitted-cancellation.md): An uncommitted cancellation delayed a handoff by 15 minutes
+- [zone-return](zone-return.md): Partial answers when a zone returns

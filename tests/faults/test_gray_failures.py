@@ -2,6 +2,8 @@
 
 import json
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.faults.campaign import SETTINGS, Round, make_zone_settings, run_campaign
 from tests.faults.injectors import cut_search_path, stall_process
@@ -49,6 +51,35 @@ def test_cut_off_gateway_is_unready_unless_it_is_the_last(start_cluster):
     )
     cluster.network.accept_packets("fault", ["gateway-1"])
     wait_until(gateway.is_ready, "readiness")
+
+
+def test_gateway_that_reaches_the_log_again_answers_completely(start_cluster):
+    """Resets make it retry the log at once, while its other connections wait to repeat a SYN."""
+    cluster = start_cluster(cluster_type=IsolatedCluster)
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:])
+    gateway = cluster.gateways[1]
+    log_names = cluster.get_node_names("log")
+    search_names = cluster.get_node_names("hot") + cluster.get_node_names("cold")
+
+    def send_count():
+        return gateway.send_request("POST", "/v1/count", {"timeout_ms": 1000})
+
+    def wait_for_answer(_):
+        def try_count():
+            response = send_count()
+            return response.text if response.status == 200 else None
+
+        return json.loads(wait_until(try_count, "answer", interval_s=0.01))
+
+    cluster.network.drop_packets("fault", ["gateway-1"], search_names)
+    cluster.network.drop_packets("fault", ["gateway-1"], log_names, sends_reset=True)
+    wait_until(lambda: send_count().status == 503, "refusal")
+    time.sleep(0.5)
+    with ThreadPoolExecutor(32) as pool:
+        answers = pool.map(wait_for_answer, range(32))
+        cluster.network.accept_packets("fault", search_names)
+        cluster.network.accept_packets("fault", log_names)
+        assert [answer["coverage"] for answer in answers if answer["partial"]] == []
 
 
 def test_stalling_gateway_is_unready_and_stalling_leader_resigns(start_cluster):

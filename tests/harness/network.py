@@ -55,14 +55,19 @@ class Network(ExitStack):
         return f"{self._prefix}-{self._owner_names.get(name, name)}"
 
     def drop_packets(
-        self, table: str, senders: Collection[str], receivers: Collection[str]
+        self,
+        table: str,
+        senders: Collection[str],
+        receivers: Collection[str],
+        sends_reset: bool = False,
     ) -> None:
-        """Add a rule to the nftables `table` of each receiver. Senders get no error."""
+        """Add a rule to the nftables `table` of each receiver. Senders get no error by default."""
+        action = "meta l4proto tcp reject with tcp reset" if sends_reset else "drop"
         addresses = ", ".join({self.hosts[name] for name in senders})
         rules = (
             f"add table ip {table}\n"
             f"add chain ip {table} input {{ type filter hook input priority 0; }}\n"
-            f"add rule ip {table} input ip saddr {{ {addresses} }} drop\n"
+            f"add rule ip {table} input ip saddr {{ {addresses} }} {action}\n"
         )
         for name in receivers:
             self._run_nft(name, rules)

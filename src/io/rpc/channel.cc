@@ -50,6 +50,10 @@ class Channel::State : public std::enable_shared_from_this<State> {
     if (connection_) connection_->skip_address(reason);
   }
 
+  void restart_connecting() {
+    if (connection_) connection_->restart_connecting();
+  }
+
   void fail_draining_calls() {
     shared_from_this()->fail_calls(
         [](const PendingCall& call) { return call.connection && call.connection->is_draining(); },
@@ -175,6 +179,8 @@ Channel::~Channel() {
 }
 
 void Channel::skip_address(const std::string& reason) { state_->skip_address(reason); }
+
+void Channel::restart_connecting() { state_->restart_connecting(); }
 
 void Channel::fail_draining_calls() { state_->fail_draining_calls(); }
 

@@ -65,6 +65,9 @@ class Channel {
   // If the host has another IP address, fails the pending calls, and sends later ones there. Must
   // run on the loop's thread.
   void skip_address(const std::string& reason);
+  // For when the network has recovered: see Connection::restart_connecting. Must run on the loop's
+  // thread.
+  void restart_connecting();
   // Fails the calls that wait at an IP address that another has replaced. Must run on the
   // loop's thread.
   void fail_draining_calls();

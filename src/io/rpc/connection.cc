@@ -85,9 +85,18 @@ void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uin
   if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
   if (!stream_.is_connecting()) return handlers_.on_unlisted();
   used_addresses_ = *addresses;
+  start_connecting(port);
+}
+
+void Connection::start_connecting(std::uint16_t port) {
   start_setup_timer();
-  stream_.start_connecting(order_addresses(address_, *addresses), port);
+  stream_.start_connecting(order_addresses(address_, used_addresses_), port);
   if (has_several_addresses_) schedule_address_timeout();
+}
+
+void Connection::restart_connecting() {
+  if (!is_closed_ && stream_.is_connecting() && !used_addresses_.empty())
+    start_connecting(parse_address(address_)->port);
 }
 
 void Connection::start_draining() {

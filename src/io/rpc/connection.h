@@ -48,6 +48,9 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   bool abort_handshake();
   // If the client's host has another IP address, fails the connection. The next one starts there.
   void skip_address(const std::string& reason);
+  // If the client's TCP handshake is in progress, repeats it now instead of after the kernel's
+  // backoff. Queued frames remain.
+  void restart_connecting();
   // Calls skip_address if the peer has not answered for seconds.
   void skip_unresponsive_address();
   // Send new frames elsewhere after this. The connection still receives responses, and fails when
@@ -79,6 +82,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   bool is_client() const { return !served_method_name_.empty(); }
   Status check_server();
   void record_outcome() const;
+  void start_connecting(std::uint16_t port);
   void start_setup_timer();
   std::string describe_failure(const std::string& reason) const;
   void post_failure(std::string reason);

@@ -91,6 +91,10 @@ void ReadDriver::send_cancel(const query::NodeEndpoint& node,
                          [](const auto&) {});
 }
 
+void ReadDriver::restart_connecting(const query::NodeEndpoint& node) {
+  get_channel(node).restart_connecting();
+}
+
 rpc::Channel& ReadDriver::get_channel(const query::NodeEndpoint& node) {
   if (node.id >= channels_.size()) channels_.resize(node.id + 1);
   std::unique_ptr<rpc::Channel>& channel = channels_[node.id];

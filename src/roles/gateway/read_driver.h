@@ -29,6 +29,7 @@ class ReadDriver final : private query::Transport {
                  const pb::ReadRequest& request) override;
   void send_probe(const query::NodeEndpoint& node) override;
   void send_cancel(const query::NodeEndpoint& node, const pb::CancelReadRequest& request) override;
+  void restart_connecting(const query::NodeEndpoint& node) override;
   void handle_read_response(query::AttemptId attempt_id, const Result<std::string_view>& payload);
   rpc::Channel& get_channel(const query::NodeEndpoint& node);
   void schedule_wakeup();

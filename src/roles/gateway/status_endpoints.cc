@@ -160,14 +160,17 @@ void handle_get_readiness(const Call& call) {
   const Services& services = call.worker->services;
   if (is_draining(coordinator.get_topology(), services.context.node.name))
     return call.send_error(503, "draining", "the gateway is draining");
-  if (services.reach_monitor.is_isolated() && coordinator.is_ready(read_clocks()))
+  if (!coordinator.is_ready(read_clocks())) {
+    return call.send_error(503, "visibility_unconfirmed",
+                           "the gateway cannot confirm its visibility state");
+  }
+  if (services.reach_monitor.is_isolated())
     return call.send_error(503, "incomplete_coverage",
                            "another gateway reaches more nodes in time");
   if (coordinator.is_connecting(Clock::now())) {
     return call.send_error(503, "incomplete_coverage", "the gateway is connecting to search nodes");
   }
-  if (coordinator.is_ready(read_clocks())) return call.send_response({.body = R"({"ready":true})"});
-  call.send_error(503, "visibility_unconfirmed", "the gateway cannot confirm its visibility state");
+  call.send_response({.body = R"({"ready":true})"});
 }
 
 }  // namespace kestrel::gateway

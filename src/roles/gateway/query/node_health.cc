@@ -93,7 +93,11 @@ void NodeHealth::observe_position(LogPosition applied_position, const PositionHi
                                   Clock::time_point now) {
   applied_position_ = applied_position;
   position_reported_at_ = now;
-  lag_ = history.get_lag(applied_position, now);
+  // A gateway that has just caught up has applied even old records recently. The log's clock can
+  // jump, so a backlog alone never excludes a node.
+  const Clock::duration backlog = history.get_backlog(applied_position) - kHighLag;
+  lag_ = std::max(history.get_lag(applied_position, now),
+                  std::min<Clock::duration>(backlog, kMaxToleratedLag));
 }
 
 NodeRank NodeHealth::get_rank(Clock::duration suspect_delay, double random_fraction,

@@ -63,6 +63,8 @@ class NodeHealth {
     return newest_answered_at_ > sent_at && applied_position_ >= read_position;
   }
   bool has_finished_call() const { return last_call_finished_at_.has_value(); }
+  // Makes a probe due, as for a new node.
+  void forget_finished_calls() { last_call_finished_at_.reset(); }
   bool is_probe_due(Clock::time_point now) const;
   void start_probe(Clock::time_point now);
   void finish_probe(bool has_response, Clock::time_point now);

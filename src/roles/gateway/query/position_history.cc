@@ -34,6 +34,11 @@ Clock::duration PositionHistory::get_lag(LogPosition position, Clock::time_point
   return now - find_first_after(position)->applied_at;
 }
 
+Clock::duration PositionHistory::get_backlog(LogPosition position) const {
+  if (position >= get_newest().position) return {};
+  return std::chrono::milliseconds(get_newest().time_ms - find_first_after(position)->time_ms);
+}
+
 std::deque<AppliedRecord>::const_iterator PositionHistory::find_first_after(
     LogPosition position) const {
   return std::ranges::upper_bound(records_, position, {}, &AppliedRecord::position);

@@ -30,6 +30,8 @@ class PositionHistory {
   LogPosition get_position_at(Clock::time_point time) const;
   // Returns for how long the gateway has been past `position`.
   Clock::duration get_lag(LogPosition position, Clock::time_point now) const;
+  // Returns the log time that the records after `position` span.
+  Clock::duration get_backlog(LogPosition position) const;
 
  private:
   std::deque<AppliedRecord>::const_iterator find_first_after(LogPosition position) const;

@@ -83,7 +83,8 @@ bool ReadCoordinator::is_ready(const Instant& now) const {
 }
 
 bool ReadCoordinator::is_connecting(Clock::time_point now) const {
-  return now < connecting_until_ && !std::ranges::all_of(nodes_, &NodeHealth::has_finished_call);
+  return has_been_stale_ || (now < connecting_until_ && view_ &&
+                             !std::ranges::all_of(view_->nodes, &NodeHealth::has_finished_call));
 }
 
 // A backlog in a node's socket is not reported as queueing, so there is also a fixed limit. It
@@ -179,6 +180,7 @@ void ReadCoordinator::handle_probe_response(std::size_t node_id,
 
 void ReadCoordinator::advance_clock(const Instant& now) {
   if (now.steady >= next_probe_at_) {
+    track_readiness(now);
     send_probes(now.steady);
     for (TierPolicy& policy : policies_) {
       absl::erase_if(policy.concurrency_limits,
@@ -309,11 +311,14 @@ void ReadCoordinator::wake_waiting_read(ConcurrencyLimit& limit, Clock::time_poi
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
+  const bool can_wait = now.steady - read.spec.received_at < read.spec.timeout / 2;
   if (!is_ready(now)) {
     // After a clock jump, the next confirmation restores freshness.
-    const bool can_wait = now.steady - read.spec.received_at < read.spec.timeout / 2;
     return can_wait && freshness_.is_log_reachable(now) ? Status() : make_stale_error();
   }
+  if (has_been_stale_) track_readiness(now);
+  // The probes tell which replicas are reachable and have caught up.
+  if (has_recovered_ && can_wait && is_connecting(now.steady)) return {};
   const LogPosition applied_position = history_.get_newest().position;
   const LogPosition required_position =
       std::max(read.spec.min_position, view_->topology->min_read_position);
@@ -416,6 +421,21 @@ void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> re
 void ReadCoordinator::schedule_read(ReadMap::iterator entry, Deadline wakeup) {
   wakeups_.erase({std::exchange(entry->second.wakeup, wakeup), entry->first});
   wakeups_.insert({wakeup, entry->first});
+}
+
+// A stale gateway may have been cut off, together with some nodes that then seemed up to date.
+void ReadCoordinator::track_readiness(const Instant& now) {
+  if (!is_ready(now)) {
+    has_been_stale_ = now.steady >= connecting_until_;
+  } else if (std::exchange(has_been_stale_, false)) {
+    for (NodeHealth* node : view_->nodes) {
+      node->forget_finished_calls();
+      transport_.restart_connecting(node->get_endpoint());
+    }
+    has_recovered_ = true;
+    connecting_until_ = now.steady + kMaxConnectingDuration;
+    next_probe_at_ = now.steady;
+  }
 }
 
 void ReadCoordinator::send_probes(Clock::time_point now) {

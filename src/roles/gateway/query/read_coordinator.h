@@ -32,6 +32,8 @@ class Transport {
   // Needs no answer, and only saves work.
   virtual void send_cancel(const NodeEndpoint& /*node*/, const pb::CancelReadRequest& /*request*/) {
   }
+  // Needs no answer. The network may have recovered, so a pending connection should not back off.
+  virtual void restart_connecting(const NodeEndpoint& /*node*/) {}
 };
 
 class ReadCoordinator {
@@ -50,7 +52,8 @@ class ReadCoordinator {
   FreshnessTracker& get_freshness() { return freshness_; }
   // Whether the gateway's applied position is fresh.
   bool is_ready(const Instant& now) const;
-  // True until the first probes, which open the connections, finish or have run for a second.
+  // True until the first probes, which open the connections, finish or have run for a second. They
+  // are repeated when a stale gateway becomes ready again.
   bool is_connecting(Clock::time_point now) const;
 
   // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
@@ -123,6 +126,7 @@ class ReadCoordinator {
                      bool is_expiring, const Instant& now) const;
   void finish_read(ReadMap::iterator entry, Result<ReadResult> result, Clock::time_point now);
   void schedule_read(ReadMap::iterator entry, Deadline wakeup);
+  void track_readiness(const Instant& now);
   void send_probes(Clock::time_point now);
 
   Transport& transport_;
@@ -144,6 +148,8 @@ class ReadCoordinator {
   const std::uint64_t seed_;
   std::uint64_t next_id_ = 1;
   Deadline connecting_until_ = Deadline::max();
+  bool has_been_stale_ = false;  // Since the probes of connecting_until_.
+  bool has_recovered_ = false;   // Those probes followed a stale period.
   Deadline next_probe_at_;
 };
 

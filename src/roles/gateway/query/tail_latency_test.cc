@@ -139,6 +139,22 @@ TEST_F(TailLatencyTest, PausedColdTierGetsBoundedRequestsAndRecoversAtOnce) {
   expect_tolerated(run_load(3s));
 }
 
+// The gateway and cold-0 were cut off together, and the gateway catches up first.
+TEST_F(TailLatencyTest, ReturningGatewayAvoidsANodeThatHasNotCaughtUp) {
+  is_log_reachable = false;
+  nodes["cold-0"].stalled_position = position;
+  advance_time(40s);
+  for (int age_s = 39; age_s >= 0; --age_s)
+    coordinator.get_history().add_record({++position, now.wall_ms - 1000 * age_s, now.steady});
+  coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
+  is_log_reachable = true;
+  ASSERT_TRUE(coordinator.is_ready(now));
+  EXPECT_TRUE(coordinator.is_connecting(now.steady));
+  EXPECT_EQ(run_load(1s).partial_count, 0);
+  EXPECT_EQ(nodes["cold-0"].requests.size(), 0);
+  EXPECT_FALSE(coordinator.is_connecting(now.steady));
+}
+
 TEST_F(TailLatencyTest, OverloadedTierGetsAtMostTenPercentExtraAttempts) {
   for (auto& [name, node] : nodes) {
     for (const Tier tier : kTiers)
