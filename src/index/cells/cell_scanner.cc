@@ -3,6 +3,21 @@
 #include "index/cells/prefetch.h"
 
 namespace kestrel::cells {
+namespace {
+
+constexpr std::uint32_t kFullTileMask = (1U << kTileSize) - 1;
+
+std::span<TileMatches> drop_empty_tiles(std::span<TileMatches> matches) {
+  std::size_t count = 0;
+  for (const TileMatches& match : matches) {
+    const bool is_used = match.slot_mask != 0;
+    matches[count] = match;
+    count += is_used ? 1 : 0;
+  }
+  return matches.first(count);
+}
+
+}  // namespace
 
 ExtentScan make_extent_scan(const CellIndex& index, const Vector& query, const Balls& balls,
                             GapBase base) {
@@ -29,6 +44,8 @@ CellScanner::CellScanner(const CellIndex& data, const CellQuery& query, NodeScor
   KESTREL_CHECK(filter_.visible_owners.empty() ||
                     (data.has_owners && filter_.visible_owners.size() == kOwnerCount),
                 "owner_count={} has_owners={}", filter_.visible_owners.size(), data.has_owners);
+  if (skips_codes_ && !filter_.visible_owners.empty())
+    owner_prefilter_ = OwnerPrefilter::create(filter_.visible_owners);
 }
 
 Status CellScanner::charge_work() {
@@ -38,29 +55,31 @@ Status CellScanner::charge_work() {
                                                                      : budget_->get_status();
 }
 
-void CellScanner::filter_owners(std::span<TileMatches> matches) {
-  constexpr std::size_t kPrefetchDistance = 48;
+std::span<TileMatches> CellScanner::filter_owners(std::span<TileMatches> matches) {
   const std::uint8_t* const visible_owners = filter_.visible_owners.data();
   const std::uint16_t* const slot_owners = data_.slot_owners.data();
-  for (std::size_t index = 0; index < matches.size() + kPrefetchDistance; ++index) {
-    if (index < matches.size()) prefetch_line(slot_owners + matches[index].tile * kTileSize);
-    if (index < kPrefetchDistance) continue;
-    TileMatches& match = matches[index - kPrefetchDistance];
+  statistics_.byte_count += matches.size() * kTileSize * sizeof(*slot_owners);
+  for (const TileMatches& match : matches) prefetch_line(slot_owners + match.tile * kTileSize);
+  if (owner_prefilter_) {
+    owner_prefilter_->filter_tiles(slot_owners, matches);
+    matches = drop_empty_tiles(matches);
+  }
+  for (TileMatches& match : matches) {
     const auto test_slot = [owners = slot_owners + match.tile * kTileSize,
                             visible_owners](std::size_t slot) {
       return std::uint32_t{visible_owners[owners[slot]] != 0} << slot;
     };
     std::uint32_t slot_mask = 0;
-    if (skips_codes_) {
+    if (match.slot_mask == kFullTileMask) {
 #pragma GCC unroll 16
       for (std::size_t slot = 0; slot < kTileSize; ++slot) slot_mask |= test_slot(slot);
     } else {
       for (std::uint32_t mask = match.slot_mask; mask != 0; mask &= mask - 1)
         slot_mask |= test_slot(std::countr_zero(mask));
     }
-    match.slot_mask &= slot_mask;
+    match.slot_mask = slot_mask;
   }
-  statistics_.byte_count += matches.size() * kTileSize * sizeof(*slot_owners);
+  return drop_empty_tiles(matches);
 }
 
 std::size_t CellScanner::list_nodes(std::span<const TileMatches> matches) {
@@ -103,21 +122,10 @@ std::size_t CellScanner::list_nodes(std::span<const TileMatches> matches) {
 }
 
 Status CellScanner::score_matches(std::span<TileMatches> matches) {
-  const auto drop_empty_tiles = [&] {
-    std::size_t count = 0;
-    for (const TileMatches match : matches) {
-      matches[count] = match;
-      count += match.slot_mask != 0 ? 1 : 0;
-    }
-    matches = matches.first(count);
-  };
-  if (!filter_.visible_owners.empty()) {
-    filter_owners(matches);
-    drop_empty_tiles();
-  }
+  if (!filter_.visible_owners.empty()) matches = filter_owners(matches);
   if (filter_.slot_filter != nullptr) {
     filter_.slot_filter->filter_tiles(matches);
-    drop_empty_tiles();
+    matches = drop_empty_tiles(matches);
   }
   const std::size_t node_count = list_nodes(matches);
   if (!data_.has_node_ranges)
@@ -167,7 +175,7 @@ Status CellScanner::scan_column() {
     const std::span matches =
         std::span(matches_).first(std::min<std::size_t>(kMaxMatchCount, tile_count - first_tile));
     for (std::uint32_t rank = 0; rank < matches.size(); ++rank)
-      matches[rank] = {first_tile + rank, (1U << kTileSize) - 1, kNoCell};
+      matches[rank] = {first_tile + rank, kFullTileMask, kNoCell};
     RETURN_IF_ERROR(score_matches(matches));
   }
   return {};

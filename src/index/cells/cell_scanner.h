@@ -5,6 +5,7 @@
 
 #include "index/cells/center_ranking.h"
 #include "index/cells/node_scorer.h"
+#include "index/cells/owner_prefilter.h"
 
 namespace kestrel::cells {
 
@@ -33,8 +34,8 @@ class CellScanner {
     return !filter.visible_owners.empty() || filter.slot_filter != nullptr;
   }
 
-  // Clears the bits of the slots that fail.
-  void filter_owners(std::span<TileMatches> matches);
+  // Clears the bits of the slots that fail, and returns the tiles that have others.
+  std::span<TileMatches> filter_owners(std::span<TileMatches> matches);
   // Fills nodes_ and cells_ with the used slots of `matches`, and returns their count.
   std::size_t list_nodes(std::span<const TileMatches> matches);
   Status score_matches(std::span<TileMatches> matches);
@@ -50,6 +51,7 @@ class CellScanner {
   const NodeFilter& filter_;
   // A selective filter rejects more nodes than their codes would, for fewer bytes.
   bool skips_codes_;
+  std::optional<OwnerPrefilter> owner_prefilter_;
   alignas(64) Vector query_;
   std::size_t batch_size_;  // In cells. It doubles with each batch.
   std::vector<QueuedExtent> queue_;

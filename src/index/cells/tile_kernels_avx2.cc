@@ -1,5 +1,6 @@
 #include <immintrin.h>
 
+#include "index/cells/owner_prefilter.h"
 #include "index/cells/tile_kernel_template.h"
 
 namespace kestrel::cells {
@@ -96,5 +97,26 @@ struct Avx2Tiles {
 }  // namespace
 
 constinit const TileKernels kAvx2TileKernels = TileKernelTemplate<Avx2Tiles>::make_kernels();
+
+void prefilter_owners_avx2(const OwnerPrefilter& prefilter, const std::uint16_t* slot_owners,
+                           TileMatches* tiles, std::size_t tile_count) {
+  __m256i tables[4];
+  for (int nibble = 0; nibble < 4; ++nibble) {
+    tables[nibble] = _mm256_broadcastsi128_si256(
+        _mm_loadu_si128(reinterpret_cast<const __m128i*>(prefilter.bits_by_nibble[nibble])));
+  }
+  for (TileMatches* match = tiles; match != tiles + tile_count; ++match) {
+    const __m256i owners = Avx2Tiles::load_register(slot_owners + match->tile * kTileSize);
+    const __m256i low = owners & _mm256_set1_epi8(15);
+    const __m256i high = _mm256_srli_epi16(owners, 4) & _mm256_set1_epi8(15);
+    // The first is valid in the low byte of each owner, and the second in the high byte.
+    const __m256i first =
+        _mm256_shuffle_epi8(tables[0], low) & _mm256_shuffle_epi8(tables[1], high);
+    const __m256i second =
+        _mm256_shuffle_epi8(tables[2], low) & _mm256_shuffle_epi8(tables[3], high);
+    match->slot_mask &= Avx2Tiles::collect_words(
+        _mm256_cmpgt_epi16(first & _mm256_srli_epi16(second, 8), _mm256_setzero_si256()));
+  }
+}
 
 }  // namespace kestrel::cells

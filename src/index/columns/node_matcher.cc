@@ -42,7 +42,10 @@ void NodeMatcher::filter_nodes(std::vector<std::uint32_t>& node_indexes) const {
     node_indexes.resize(end - node_indexes.data());
   };
   for (const KeyTest& test : key_tests_) {
-    for (const std::uint32_t node : node_indexes) __builtin_prefetch(&test.keys[node]);
+    for (const std::uint32_t node : node_indexes) {
+      __builtin_prefetch(&test.keys[node]);
+      __builtin_prefetch(&mixed_.words[node / kRunsPerWord]);
+    }
     keep_nodes([&](std::uint32_t node) -> std::uint64_t {
       const std::uint16_t key = test.keys[node];
       return test.listed_keys.empty() ? test.range.contains(key) : test.accepts_key(key);

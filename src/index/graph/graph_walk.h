@@ -51,6 +51,8 @@ class GraphWalk {
                     const simd::Int16Query& query, std::size_t beam_width,
                     const WalkLimits& limits);
   void set_limits(const WalkLimits& limits) { limits_ = limits; }
+  // Ends the search. Otherwise start_search does so, when the bitmap may have left the caches.
+  void clear_visited_nodes();
   // Scores the bottom layer's nodes added_indexes[begin, end), and queues the near ones.
   void scan_added_nodes(std::uint32_t begin, std::uint32_t end);
 
@@ -157,7 +159,6 @@ class GraphWalk {
   void score_all_slots(LayerState& state);
   // Queues the near nodes among the scored slots from `begin` on.
   void queue_slots(LayerState& state, std::uint32_t begin);
-  void clear_visited_nodes();
   void scan_layer(LayerState& state, std::uint32_t slot_count);
   // A farther node is rarely expanded, so its edges are not prefetched.
   float estimate_hop_distance(const LayerState& state) const;

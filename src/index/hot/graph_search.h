@@ -31,6 +31,7 @@ class GraphSearch {
   // `clear_match_share` of the bound needs no search for a better one.
   GraphSearch(RowMatcher& matcher, const Calibration& calibration, float effort = 1,
               float clear_match_share = kMinClearMatchShare);
+  ~GraphSearch() { walk_->clear_visited_nodes(); }
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` or get_max_work() in total, or until is_out_of_memory().

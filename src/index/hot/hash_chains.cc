@@ -43,7 +43,13 @@ void HashChains::unlink_items(std::uint64_t hash,
 void HashChains::rehash_items(absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash) {
   for (auto& head : std::span(heads_.data(), heads_.size()))
     head.store(0, std::memory_order_relaxed);
-  for (std::uint32_t item = 0; item < links_.size(); ++item) link_item(item, get_hash(item));
+  std::array<std::uint64_t, 64> hashes;
+  for (std::uint32_t first = 0; first < links_.size(); first += hashes.size()) {
+    const std::size_t count = std::min(hashes.size(), links_.size() - first);
+    for (std::uint32_t rank = 0; rank < count; ++rank) hashes[rank] = get_hash(first + rank);
+    for (std::uint32_t rank = 0; rank < count; ++rank) prefetch_bucket(hashes[rank]);
+    for (std::uint32_t rank = 0; rank < count; ++rank) link_item(first + rank, hashes[rank]);
+  }
 }
 
 void HashChains::link_item(std::uint32_t item, std::uint64_t hash) {

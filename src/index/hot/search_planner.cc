@@ -307,7 +307,7 @@ class IndexSearch {
     CellScorer scorer(matcher_, rule, first_scores);
     scorer.limit_work(exact_scan_.get_work());
     cells::CellQuery query = scorer.make_cell_query();
-    CountedVector<std::uint8_t> visible_owners;
+    std::vector<std::uint8_t> visible_owners;
     if (tests_owners()) {
       visible_owners.resize(cells::kOwnerCount);
       visible_owners[kSharedOwner] = 1;
