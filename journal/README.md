@@ -346,3 +346,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [v-finished-read-waits-for-slot](v-finished-read-waits-for-slot.md): A finished read stayed in the queue for cold slots, and corrupted the heap
 - [uncommitted-cancellation](uncommitted-cancellation.md): An uncommitted cancellation delayed a handoff by 15 minutes
 - [zone-return](zone-return.md): Partial answers when a zone returns
+- [audit-0.5.0](audit-0.5.0.md): The promises of release 0.5.0, and the evidence for each
