@@ -347,3 +347,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [uncommitted-cancellation](uncommitted-cancellation.md): An uncommitted cancellation delayed a handoff by 15 minutes
 - [zone-return](zone-return.md): Partial answers when a zone returns
 - [audit-0.5.0](audit-0.5.0.md): The promises of release 0.5.0, and the evidence for each
+- [rolling-restart](rolling-restart.md): Cold timeouts in a rolling restart on shared cores

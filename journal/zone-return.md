@@ -20,10 +20,18 @@ Searches wait for that for up to half of their timeout. A node's lag now also co
 
 The wait without the restart still gave 294 and 224 partial answers in two of eight returns. A shorter connection timeout for every channel was not tried: it would fail handshakes on a slow network.
 
-## What remains
+## Result
 
-A search that has already waited half of its timeout for the catch-up starts without the probes. Six returns at 300 searches/s had 0, 28, 0, 0, 10 and 32 partial answers, all within 1.1 s of the last refusal.
-Compilers shared the cores, and at 800 searches/s they caused hundreds of timeouts with and without the fix. So these runs give no factor.
+Partial answers in six returns at 300 searches/s, **measured** on six cores that compilers also used. In the last four, the zone's search nodes returned 3 s after its gateway.
+
+| Run, in order | Each return | Sum |
+|---|---|---|
+| With the fix | 0, 28, 0, 0, 10, 32 | 70 |
+| Before | 81, 12, 54, 4, 220, 147 | 518 |
+| With the fix | 6, 0, 0, 0, 0, 6 | 12 |
+
+A search that has already waited half of its timeout for the catch-up still starts without the probes. At 800 searches/s the cores were saturated, and
+up to 500 answers of a return were partial even with the fix.
 
 ## Tests
 
