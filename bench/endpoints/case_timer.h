@@ -43,8 +43,15 @@ Status time_searches(CaseTimer& timer);
 Status time_catalog_reads(CaseTimer& timer);
 // Restores what it changes, so that the state file stays valid.
 Status time_writes(CaseTimer& timer);
-// The two below run last, because release 0.1.0 refuses their requests.
 Status time_listing_options(CaseTimer& timer);
 Status time_product_images(CaseTimer& timer);
+// The functions below run last, because release 0.4.0 refuses their requests.
+Status time_accuracy_options(CaseTimer& timer);
+Status time_unchanged_replacements(CaseTimer& timer);
+// These two need a corpus with attributes.
+Status time_attribute_filters(CaseTimer& timer);
+Status time_attribute_endpoints(CaseTimer& timer);
+// Starts a rebuild of every partition.
+Status time_erasures(CaseTimer& timer);
 
 }  // namespace kestrel::endpoints

@@ -15,7 +15,14 @@ Status time_endpoints(const load::BenchOptions& options, const std::string& name
   RETURN_IF_ERROR(time_catalog_reads(timer));
   RETURN_IF_ERROR(time_writes(timer));
   RETURN_IF_ERROR(time_listing_options(timer));
-  return time_product_images(timer);
+  RETURN_IF_ERROR(time_product_images(timer));
+  RETURN_IF_ERROR(time_accuracy_options(timer));
+  RETURN_IF_ERROR(time_unchanged_replacements(timer));
+  if (options.has_attributes) {
+    RETURN_IF_ERROR(time_attribute_filters(timer));
+    RETURN_IF_ERROR(time_attribute_endpoints(timer));
+  }
+  return time_erasures(timer);
 }
 
 }  // namespace
@@ -26,6 +33,7 @@ int main(int argc, char** argv) {
   kestrel::load::BenchOptions options;
   std::string name_filter;
   kestrel::cli::add_bench_cluster_options(app, options);
+  app.add_flag("--with-attributes", options.has_attributes, "As in the import");
   app.add_option("--filter", name_filter, "Part of the names of the cases to run, or 'write'");
   kestrel::cli::set_action(
       app, [&] { return kestrel::endpoints::time_endpoints(options, name_filter); });

@@ -17,6 +17,7 @@ using synthetic::kBuyerCount;
 using synthetic::kMerchantCount;
 
 constexpr std::size_t kSearchCount = 256;
+constexpr std::size_t kProofCount = 32;
 constexpr int kChangesPerRequest = 1000;
 
 struct SearchCase {
@@ -26,6 +27,9 @@ struct SearchCase {
   BuyerId buyer_id = 0;
   bool measures_recall = false;
   bool searches_by_id = false;
+  // The share of the products that a filter by price passes, or 0 for no such filter.
+  double price_share = 0;
+  std::size_t request_count = kSearchCount;
 };
 
 std::vector<std::uint64_t> make_id_range(std::uint64_t first, std::size_t count) {
@@ -87,6 +91,10 @@ Status time_search_case(CaseTimer& timer, const SearchCase& search_case) {
     const auto make_request = [&](std::size_t) {
       load::Search search = generator.generate_search(random).search;
       if (search_case.buyer_id != 0) search.buyer_id = search_case.buyer_id;
+      if (search_case.price_share > 0) {
+        search.kind = load::SearchKind::kFiltered;
+        search.price_share = search_case.price_share;
+      }
       answers.push_back({search});
       return search_case.searches_by_id
                  ? make_search_by_id(model, search, random)
@@ -96,10 +104,10 @@ Status time_search_case(CaseTimer& timer, const SearchCase& search_case) {
       ASSIGN_OR_RETURN(answers.back().answer, load::parse_answer(body));
       return {};
     };
-    RETURN_IF_ERROR(timer.run_case({name, kSearchCount, make_request, store_answer, [&] {
-                                      return describe_answers(model, answers,
-                                                              search_case.measures_recall);
-                                    }}));
+    RETURN_IF_ERROR(
+        timer.run_case({name, search_case.request_count, make_request, store_answer, [&] {
+                          return describe_answers(model, answers, search_case.measures_recall);
+                        }}));
   }
   return {};
 }
@@ -208,6 +216,28 @@ Status time_searches(CaseTimer& timer) {
       {"30 days a year ago", format_ages(395, 365)}};
   for (const SearchCase& search_case : cases) RETURN_IF_ERROR(time_search_case(timer, search_case));
   return time_restricted_searches(timer);
+}
+
+Status time_accuracy_options(CaseTimer& timer) {
+  for (const std::string accuracy : {"exact_first_hit", "exact"}) {
+    RETURN_IF_ERROR(time_search_case(
+        timer, {.name = accuracy,
+                .extra_fields = fmt::format(R"(,"accuracy":"{}","timeout_ms":4000)", accuracy),
+                .measures_recall = true,
+                .request_count = kProofCount}));
+  }
+  return time_search_case(timer, {"profile", R"(,"profile":true)"});
+}
+
+Status time_attribute_filters(CaseTimer& timer) {
+  for (const double percent : {50.0, 5.0, 1.0, 0.1}) {
+    RETURN_IF_ERROR(time_search_case(timer, {.name = fmt::format("price passes {}%", percent),
+                                             .measures_recall = true,
+                                             .price_share = percent / 100}));
+  }
+  return time_search_case(
+      timer, {"3 attributes", R"(,"filter":{"in_stock":{"eq":true},"min_order":{"lte":100},)"
+                              R"("colors":{"any":["c1","c2"]}})"});
 }
 
 // Every synthetic image has category 0.
