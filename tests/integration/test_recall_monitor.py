@@ -144,3 +144,4 @@ def test_tier_without_a_replica_is_an_error(start_cluster):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 1
     assert "samples of the cold tier failed" in result.stderr
+    assert "hot and 0 cold samples, at most" in result.stderr  # The progress.

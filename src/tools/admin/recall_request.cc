@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kLogTimeout = 10s;
 constexpr auto kRecallPollInterval = 200ms;
+constexpr auto kRecallProgressInterval = 3s;
 // For the last heartbeats to arrive.
 constexpr auto kReportDelay = 1s;
 
@@ -55,6 +56,19 @@ bool collect_reports(const pb::ClusterStatus& cluster, std::uint64_t request_id,
   return is_finished && !reports[kHot].empty() && !reports[kCold].empty();
 }
 
+summary::RecallSummary summarize_reports(const Reports& reports, Tier tier) {
+  std::vector<pb::TierRecall> tier_reports;
+  for (const auto& [name, report] : reports[tier]) tier_reports.push_back(report);
+  return summary::summarize_recall(tier_reports);
+}
+
+void print_sample_counts(const Reports& reports, Deadline deadline) {
+  fmt::print(stderr, "Sampling: {} hot and {} cold samples, at most {} s left\n",
+             summarize_reports(reports, kHot).sample_count,
+             summarize_reports(reports, kCold).sample_count,
+             std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now()).count());
+}
+
 std::string format_figure(double value, std::string_view missing_text) {
   return std::isnan(value) ? std::string(missing_text) : fmt::format("{:.4f}", value);
 }
@@ -66,7 +80,12 @@ Result<PerTier<summary::RecallSummary>> measure_recall(log_client::LogClient& lo
   ASSIGN_OR_RETURN(const std::uint64_t request_id, submit_request(log, options));
   const Deadline deadline = make_deadline(options.timeout_s * 1s + kReportDelay);
   Reports reports;
+  Deadline next_progress_at = make_deadline(kRecallProgressInterval);
   for (bool is_finished = false; !is_finished && Clock::now() < deadline;) {
+    if (Clock::now() >= next_progress_at) {
+      print_sample_counts(reports, deadline);
+      next_progress_at = make_deadline(kRecallProgressInterval);
+    }
     std::this_thread::sleep_for(kRecallPollInterval);
     const Result<pb::ClusterStatus> cluster = log.get_cluster_status(deadline);
     is_finished = cluster.ok() && collect_reports(*cluster, request_id, reports);
@@ -77,9 +96,7 @@ Result<PerTier<summary::RecallSummary>> measure_recall(log_client::LogClient& lo
       return make_error(StatusCode::kUnavailable, "no gateway measured recall within timeout_s={}",
                         options.timeout_s);
     }
-    std::vector<pb::TierRecall> tier_reports;
-    for (const auto& [name, report] : reports[tier]) tier_reports.push_back(report);
-    tiers[tier] = summary::summarize_recall(tier_reports);
+    tiers[tier] = summarize_reports(reports, tier);
     if (tiers[tier].sample_count == 0 && !tiers[tier].last_error.empty()) {
       return make_error(StatusCode::kUnavailable, "all {} samples of the {} tier failed: {}",
                         tiers[tier].dropped_count, get_tier_name(tier), tiers[tier].last_error);
