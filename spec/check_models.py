@@ -30,6 +30,7 @@ def remove_each_rule(check: Check, rules: list[str]) -> list[Check]:
     return [check, *(replace(check, removed_rule=f"WEAK_{rule}") for rule in rules)]
 
 
+FENCED_BOUNDS = "FENCED N=5 DEMOTED=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=1"
 CHECKS = [
     *remove_each_rule(
         Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=2"),
@@ -93,6 +94,10 @@ CHECKS = [
         ),
         ["RECOVERY_IGNORES_MARKER", "GROWTH_IGNORES_MARKER"],
     ),
+    # The proposed demotion of two of five replicas, with a forced recovery.
+    *remove_each_rule(
+        Check("recovery", FENCED_BOUNDS), ["FORCE_WITHOUT_STORE", "POLL_IGNORES_FENCE"]
+    ),
     # Any sequence of additions and removals, with outdated configuration files.
     *remove_each_rule(
         Check("membership_history", "N=5 MAX_REPLICAS=5 VOTERS=3 MIN_VOTERS=3"),
@@ -133,7 +138,32 @@ GROWTH_BOUNDS = (
     "GROWTH LATE_FAULTS N=5 VOTERS=3 CHANGEABLE=2 TERMS=2 ENTRIES=4 CAMPAIGNS=1 RESTARTS=2 "
     "RESTARTABLE=2"
 )
+FENCED_RESTART_BOUNDS = "FENCED N=5 TERMS=2 ENTRIES=3 CAMPAIGNS=1 RESTARTS=1 RESTARTABLE=2"
+FENCED_LOSS_BOUNDS = "FENCED N=5 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=3"
 LARGE_CHECKS = [
+    Check("recovery", FENCED_BOUNDS, "WEAK_COMMIT_BY_TWO"),
+    Check("recovery", FENCED_BOUNDS, "WEAK_READ_IGNORES_FENCE"),
+    *remove_each_rule(
+        Check("recovery", f"{FENCED_RESTART_BOUNDS} DEMOTED=2"),
+        ["REJOIN_IGNORES_FENCE", "FENCE_AFTER_VOTES"],
+    ),
+    *remove_each_rule(
+        Check("recovery", "FENCED N=5 DEMOTED=2 TERMS=3 ENTRIES=2 CAMPAIGNS=3 RESTARTS=0"),
+        ["ELECTION_BY_TWO"],
+    ),
+    Check("recovery", f"{FENCED_LOSS_BOUNDS} DEMOTED=2"),
+    # The mutant is the implemented rule, and its counterexample is K93.
+    *remove_each_rule(
+        Check("recovery", f"{FENCED_LOSS_BOUNDS} DEMOTED=1"), ["FORCE_WITHOUT_STORE"]
+    ),
+    Check(
+        "recovery",
+        "FENCED N=5 DEMOTED=1 TERMS=2 ENTRIES=3 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=3",
+        "WEAK_FENCE_AFTER_VOTES",
+    ),
+    # The return of a demoted replica, and the second demotion.
+    Check("recovery", f"{FENCED_RESTART_BOUNDS} DEMOTED=2 CHANGEABLE=1"),
+    Check("recovery", f"{FENCED_RESTART_BOUNDS} DEMOTED=1 CHANGEABLE=2"),
     Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
     Check("membership_history", "N=6 MAX_REPLICAS=6 VOTERS=3 MIN_VOTERS=3"),
     *remove_each_rule(

@@ -82,6 +82,24 @@ byte fenced;  /* Recovering replicas that have raised their term for that purpos
 #define MAY_CHANGE_VOTERS true
 #endif
 
+/* With FENCED, the model checks a proposal that is not implemented, under which five replicas
+ * demote two: see journal/log-during-zone-outage.md. Entry 1 has demoted the last DEMOTED replicas,
+ * and entry 0 stands for an empty disk too.
+ *
+ * - Every election and commit takes three voters. Two may confirm a read or a rejoin.
+ * - A candidate that counts demoted replicas, as after `kestrel recover-log`, first writes its term
+ *   to the store. That is the fence.
+ * - A confirmation by two, and a poll that omits a replica, count only with a log that holds an
+ *   entry committed in the fence's term or later. A step that needs the store waits in an outage.
+ *
+ * The operator may force a recovery at any time, but not on a replica that has lost state. */
+#ifdef FENCED
+byte fence_term;
+byte read_fence_term[5];  /* As of the replica's start, which is the earliest that it can read. */
+byte confirmed;           /* Entries that a majority of the voters acknowledged in their term. */
+#define FORCED_BIT 5      /* Marks the votes of a candidate that counts demoted replicas. */
+#endif
+
 /* An optional bound: only the first RESTARTABLE replicas restart. */
 #ifndef RESTARTABLE
 #define RESTARTABLE N
@@ -93,6 +111,16 @@ byte fenced;  /* Recovering replicas that have raised their term for that purpos
 #define HAS(s, i) ((s & BIT(i)) != 0)
 #define OWN_VOTERS voters[last[self]]
 #define IS_MAJORITY(s) (2 * COUNT((s & OWN_VOTERS)) > COUNT(OWN_VOTERS))
+#if defined(FENCED) && !defined(WEAK_COMMIT_BY_TWO)
+#define IS_COMMIT_QUORUM(s) (COUNT((s & OWN_VOTERS)) >= 3)
+#else
+#define IS_COMMIT_QUORUM(s) IS_MAJORITY(s)
+#endif
+#if defined(FENCED) && !defined(WEAK_ELECTION_BY_TWO)
+#define IS_ELECTION_QUORUM(s) (COUNT((s & OWN_VOTERS)) >= 3)
+#else
+#define IS_ELECTION_QUORUM(s) IS_MAJORITY(s)
+#endif
 #define IS_CHANGEABLE(i) (i < N && i >= N - CHANGEABLE)
 #define RANK(e) (entry_term[e] * 8 + e)  /* Orders logs by how up to date they are. */
 
@@ -189,6 +217,8 @@ inline observe_term(new_term) {
 /* Whether a majority of one voter fewer is still a majority of the configured replicas. */
 #ifdef WEAK_DEMOTION_LOWERS_MAJORITY
 #define MAY_LOSE_VOTER true
+#elif defined(FENCED)
+#define MAY_LOSE_VOTER (COUNT(OWN_VOTERS) > 3)
 #else
 #define MAY_LOSE_VOTER ((COUNT(OWN_VOTERS) - 1) / 2 >= CONFIGURED / 2)
 #endif
@@ -286,7 +316,7 @@ inline accept_entry(e) {
 
 inline commit_entry(e) {
   e < entry_count && HAS(leaders, self) && entry_term[e] == term[self] &&
-      IS_MAJORITY(acknowledgements[e]) ->
+      IS_COMMIT_QUORUM(acknowledgements[e]) ->
   committed = committed | BIT(e);
 #ifdef GROWTH
   committed_voters = committed_voters | voters[e];
@@ -302,8 +332,14 @@ inline check_leader_log(e) {
   assert(false)
 }
 
+#ifdef FENCED
+#define ELECTORATE(i) (HAS(votes[i], FORCED_BIT) -> EVERYONE : voters[last[i]])
+#else
+#define ELECTORATE(i) voters[last[i]]
+#endif
+
 inline grant_vote(peer) {
-  peer < N && votes[peer] != 0 && HAS(voters[last[peer]], self) && MAY_VOTE &&
+  peer < N && votes[peer] != 0 && HAS(ELECTORATE(peer), self) && MAY_VOTE &&
       RANK(last[peer]) >= RANK(last[self]) &&
       (term[peer] > term[self] || (term[peer] == term[self] && !HAS(voted, self))) ->
   observe_term(term[peer]);
@@ -311,12 +347,28 @@ inline grant_vote(peer) {
   votes[peer] = votes[peer] | BIT(self)
 }
 
-inline poll_peer(peer) {
-  HAS(recovering, self) && HAS(members[last[self]], self) && HAS(POLLED(last[self]), peer) &&
-      !HAS(answered[self], peer) ->
+#define MAY_POLL (HAS(recovering, self) && HAS(members[last[self]], self))
+
+inline record_answer(peer) {
   observe_term(term[peer]);
   answered[self] = answered[self] | BIT(peer);
   required[self] = (RANK(last[peer]) > required[self] -> RANK(last[peer]) : required[self])
+}
+
+inline poll_peer(peer) {
+  MAY_POLL && HAS(POLLED(last[self]), peer) && !HAS(answered[self], peer) -> record_answer(peer)
+}
+
+/* Abstracts the two poll rounds as one atomic read, to bound the search. */
+inline poll_all_peers() {
+  MAY_POLL && !IS_POLL_COMPLETE ->
+  for (peer_index : 0 .. N - 1) {
+    if
+    :: peer_index != self && HAS(POLLED(last[self]), peer_index) -> record_answer(peer_index)
+    :: else
+    fi
+  }
+  peer_index = 0
 }
 
 #ifdef SEALED
@@ -350,13 +402,47 @@ inline raise_term() {
 #define FORGET_HALF
 #endif
 
+#ifdef FENCED
+#define HOLDS_COMMIT(e, t) (HAS((committed & prefix[last[self]]), e) && entry_term[e] >= t)
+#define PASSES_FENCE(t) \
+  (t == 0 || HOLDS_COMMIT(2, t) || HOLDS_COMMIT(3, t) || HOLDS_COMMIT(4, t))
+
+#ifdef WEAK_REJOIN_IGNORES_FENCE
+#define READMITTING_ENTRIES (committed | confirmed)
+#else
+#define READMITTING_ENTRIES (committed | (PASSES_FENCE(read_fence_term[self]) -> confirmed : 0))
+#endif
+
+#ifdef WEAK_POLL_IGNORES_FENCE
+#define IS_POLL_TRUSTED true
+#else
+#define IS_POLL_TRUSTED (POLLED(last[self]) == EVERYONE || PASSES_FENCE(read_fence_term[self]))
+#endif
+
+#ifdef WEAK_READ_IGNORES_FENCE
+#define MAY_READ_WITH_TWO true
+#else
+#define MAY_READ_WITH_TWO PASSES_FENCE(fence_term)
+#endif
+
+#define MAY_FORCE_RECOVERY !HAS(lost, self)
+#else
+#define READMITTING_ENTRIES committed
+#define IS_POLL_TRUSTED true
+#define MAY_FORCE_RECOVERY false
+#endif
+
 /* Committing entry `e` also commits the rejoin entries before it. */
 inline end_recovery(e) {
   HAS(recovering, self) &&
-      ((HAS(committed, e) && HAS(prefix[last[self]], e) && (prefix[e] & rejoin_entries[self])) ||
+      ((HAS((READMITTING_ENTRIES & prefix[last[self]]), e) && (prefix[e] & rejoin_entries[self])) ||
        (HAS(members[last[self]], self) && (IS_POLL_COMPLETE || IS_HALF_COMPLETE) &&
-        RANK(last[self]) >= required[self] && HOLDS_MARKED_ENTRY)) ->
+        RANK(last[self]) >= required[self] && HOLDS_MARKED_ENTRY && IS_POLL_TRUSTED) ||
+       MAY_FORCE_RECOVERY) ->
   FORGET_HALF
+#ifdef FENCED
+  read_fence_term[self] = 0;
+#endif
   recovering = recovering & ~BIT(self);
   lost = lost & ~BIT(self);
 #ifndef WEAK_VOTE_IN_RECOVERY_TERM
@@ -379,13 +465,21 @@ inline copy_log(peer) {
 #else
 #define IS_FAULT_ALLOWED true
 #endif
+#ifdef FENCED
+#define IS_DISTINCT(i) (i >= 3)  /* These lack entry 1. */
+#else
+#define IS_DISTINCT(i) IS_CHANGEABLE(i)
+#endif
 #define MAY_RESTART \
   (IS_FAULT_ALLOWED && restart_count < RESTARTS && \
-   (self <= restarted || IS_CHANGEABLE(self)) && self < RESTARTABLE)
+   (self <= restarted || IS_DISTINCT(self)) && self < RESTARTABLE)
 
 inline restart_replica() {
   restart_count++;
   FORGET_HALF
+#ifdef FENCED
+  read_fence_term[self] = fence_term;
+#endif
   restarted = (self == restarted -> self + 1 : restarted);
   recovering = recovering | BIT(self);
   end_leadership();
@@ -414,20 +508,90 @@ inline roll_back_disk(e) {
   MAY_RESTART && HAS(prefix[last[self]], e) && COUNT((lost | BIT(self))) <= TOLERATED_LOSSES &&
       (e != last[self] || entry_term[e] != term[self]) ->
   restart_replica();
-#if RESTARTS > LOSSES || (defined(GROWTH) && !defined(LATE_FAULTS))
+#if RESTARTS > LOSSES || defined(FENCED) || (defined(GROWTH) && !defined(LATE_FAULTS))
   lost = lost | BIT(self);
 #endif
   last[self] = e;
   term[self] = entry_term[e]
 }
 
+/* A restart also ends a leadership, so resignation is modelled only where there is none. */
+#define MAY_CAMPAIGN \
+  (IS_FAULT_ALLOWED && !HAS(recovering, self) && (RESTARTS == 0 || !HAS(leaders, self)) && \
+   term[self] < TERMS && campaign_count < CAMPAIGNS)
+
+inline start_campaign() {
+  end_leadership();
+  campaign_count++;
+  term[self]++;
+  voted = voted | BIT(self);
+  votes[self] = BIT(self)
+}
+
+inline become_leader() {
+  assert(!HAS(led_terms, term[self]));
+  led_terms = led_terms | BIT(term[self]);
+  leaders = leaders | BIT(self);
+  votes[self] = 0
+}
+
+#ifdef FENCED
+inline write_fence() {
+  fence_term = (term[self] > fence_term -> term[self] : fence_term)
+}
+
+inline start_forced_campaign() {
+  MAY_CAMPAIGN && OWN_VOTERS != EVERYONE ->
+  start_campaign();
+#if !defined(WEAK_FORCE_WITHOUT_STORE) && !defined(WEAK_FENCE_AFTER_VOTES)
+  write_fence();
+#endif
+  votes[self] = votes[self] | BIT(FORCED_BIT)
+}
+
+inline win_forced_election() {
+  HAS(votes[self], FORCED_BIT) && COUNT(votes[self]) >= 3 && !IS_ELECTION_QUORUM(votes[self]) &&
+      entry_count <= ENTRIES ->
+#ifdef WEAK_FENCE_AFTER_VOTES
+  write_fence();
+#endif
+  become_leader();
+  append_configuration();
+  OWN_VOTERS = EVERYONE;
+  members[last[self]] = EVERYONE
+}
+
+inline confirm_entry(e) {
+  e < entry_count && HAS(leaders, self) && entry_term[e] == term[self] && COUNT(OWN_VOTERS) == 3 &&
+      IS_MAJORITY(acknowledgements[e]) && (prefix[e] & (rejoin_entries[0] | rejoin_entries[1] |
+      rejoin_entries[2] | rejoin_entries[3] | rejoin_entries[4])) ->
+  confirmed = confirmed | BIT(e)
+}
+
+/* A read is confirmed by replicas that, when it began, were recovered and in no later term. It
+ * must reflect every entry that was committed by then. */
+#define FOLLOWER_BIT(i) (term[i] <= term[self] -> BIT(i) : 0)
+#define FOLLOWERS ((FOLLOWER_BIT(0) | FOLLOWER_BIT(1) | FOLLOWER_BIT(2) | FOLLOWER_BIT(3) | \
+                    FOLLOWER_BIT(4)) & ~recovering)
+
+inline check_read() {
+  HAS(leaders, self) && (committed & ~prefix[last[self]]) != 0 && HAS_COMMIT_IN_TERM &&
+      (IS_COMMIT_QUORUM(FOLLOWERS) || (IS_MAJORITY(FOLLOWERS) && MAY_READ_WITH_TWO)) ->
+  assert(false)
+}
+
+#define IS_INITIALIZED (entry_count > 1)
+#else
+#define IS_INITIALIZED true
+#endif
+
 #define ANY_OF_FIVE(step) \
   d_step { step(0) } :: d_step { step(1) } :: d_step { step(2) } :: d_step { step(3) } \
   :: d_step { step(4) }
 
-active [N] proctype replica() {
+active [N] proctype replica() provided (IS_INITIALIZED) {
   byte self = _pid;
-  byte index;
+  byte index, peer_index;
 end:
   do
   :: ANY_OF_FIVE(check_leader_log)
@@ -447,7 +611,9 @@ end:
   :: ANY_OF_FIVE(accept_entry)
   :: ANY_OF_FIVE(commit_entry)
   :: ANY_OF_FIVE(grant_vote)
-#ifndef SEALED
+#if defined(FENCED)
+  :: d_step { poll_all_peers() }
+#elif !defined(SEALED)
   :: ANY_OF_FIVE(poll_peer)
 #else
   :: ANY_OF_FIVE(poll_recovered_peer)
@@ -464,22 +630,33 @@ end:
 #ifndef GROWTH
   :: d_step { MAY_RESTART -> restart_replica() }
 #endif
-  :: d_step {
-       /* A restart also ends a leadership, so resignation is modelled only where there is none. */
-       IS_FAULT_ALLOWED && !HAS(recovering, self) && HAS(OWN_VOTERS, self) && (RESTARTS == 0 || !HAS(leaders, self)) &&
-           term[self] < TERMS && campaign_count < CAMPAIGNS ->
-       end_leadership();
-       campaign_count++;
-       term[self]++;
-       voted = voted | BIT(self);
-       votes[self] = BIT(self)
-     }
-  :: d_step {
-       IS_MAJORITY(votes[self]) ->
-       assert(!HAS(led_terms, term[self]));
-       led_terms = led_terms | BIT(term[self]);
-       leaders = leaders | BIT(self);
-       votes[self] = 0
-     }
+  :: d_step { MAY_CAMPAIGN && HAS(OWN_VOTERS, self) -> start_campaign() }
+  :: d_step { IS_ELECTION_QUORUM(votes[self]) -> become_leader() }
+#ifdef FENCED
+  :: d_step { start_forced_campaign() }
+  :: d_step { win_forced_election() }
+  :: ANY_OF_FIVE(confirm_entry)
+  :: d_step { check_read() }
+#endif
   od
 }
+
+#ifdef FENCED
+/* Commits entry 1 on the first three replicas. */
+init {
+  byte self;
+  d_step {
+    append_configuration();
+    OWN_VOTERS = EVERYONE >> DEMOTED;
+    members[1] = OWN_VOTERS;
+    previous_members[1] = OWN_VOTERS;
+    acknowledgements[1] = 0;
+    committed = prefix[1];
+    committed_prefix = prefix[1];
+    last[1] = 1;
+    last[2] = 1
+  }
+end:
+  false
+}
+#endif
