@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from tests.checker.assertions import assert_promises
 from tests.checker.handoffs import request_handoffs
 from tests.checker.model import ERASURES_PATH
@@ -9,11 +11,15 @@ from tests.checker.report import Bounds
 from tests.integration.erased_catalog import wait_until_done
 
 
-def test_erasures_change_no_other_answer(start_cluster):
+@pytest.mark.parametrize("uses_attributes", [False, True])
+def test_erasures_change_no_other_answer(start_cluster, uses_attributes):
+    """Only without attributes does the workload erase a merchant without naming its products."""
     cluster = start_cluster({"partition.max_rows": 200, "log.chunk_kb": 16})
     bounds = Bounds(searchable_p95_s=math.inf)
     with (
-        assert_promises(cluster, bounds, uses_attributes=True, sends_erasures=True) as run,
+        assert_promises(
+            cluster, bounds, uses_attributes=uses_attributes, sends_erasures=True
+        ) as run,
         request_handoffs(cluster.gateways, 2),
     ):
         run.wait_for_writes(200)

@@ -84,7 +84,10 @@ def test_backup_and_export_hold_the_version(start_cluster, tmp_path):
 
 def test_later_import_needs_the_same_version(cluster, tmp_path):
     """The higher of two versions would make events stale that the older files do not reflect."""
-    cluster.run_cli(*prepare_import(cluster, tmp_path))
+    first_arguments = prepare_import(cluster, tmp_path)
+    cluster.run_cli(*first_arguments)
+    with pytest.raises(RuntimeError, match="without the snapshot version 200"):
+        cluster.run_cli(*first_arguments[:-1], "--snapshot-version=200")
     arguments = write_options(tmp_path, jsonl=[make_image(2)])
     for option in ("--append", "--as-uploads"):
         for version in (50, 200):
