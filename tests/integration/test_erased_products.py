@@ -6,6 +6,7 @@ from tests.harness.disk_scan import encode_integer_value, scan_files
 from tests.harness.images import make_image, make_images
 from tests.harness.polling import wait_until
 from tests.integration.erased_catalog import request_erasure, wait_until_done
+from tests.integration.test_import_append import append_rows, list_images, make_old_images
 from tests.integration.test_import_state import hold_import, write_options
 from tests.integration.test_merchant_scans import import_catalog, list_image_ids
 
@@ -124,3 +125,17 @@ def test_erasure_is_refused_until_a_bulk_import_shows_its_products(cluster, tmp_
     assert process.returncode == 0
     wait_until_done(gateway, request_erasure(gateway, {"merchant_ids": [1]}))
     assert find_stored_prices(cluster, [1]) == set()
+
+
+def test_erased_product_accepts_another_merchants_upload_but_not_its_import(cluster, tmp_path):
+    gateway = cluster.gateway
+    declare_price(gateway)
+    gateway.load_images([*make_images([1, 2]), make_image(3, product_id=2, merchant_id=2)])
+    request_erasure(gateway, {"merchant_ids": [1]})
+    erased_rows, shared_rows = (
+        make_old_images([10 + key], product_id=key, merchant_id=2) for key in (1, 2)
+    )
+    assert append_rows(cluster, tmp_path, erased_rows + shared_rows) == (1, 0, 1)
+    assert list(list_images(gateway, 2)) == [3, 12]
+    gateway.load_images([make_image(11, product_id=1, merchant_id=2)])
+    assert list(list_images(gateway, 2)) == [3, 11, 12]
