@@ -349,3 +349,4 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [audit-0.5.0](audit-0.5.0.md): The promises of release 0.5.0, and the evidence for each
 - [rolling-restart](rolling-restart.md): Cold timeouts in a rolling restart on shared cores
 - [v-sanitizers-and-late-fixes](v-sanitizers-and-late-fixes.md): Cluster tests under sanitizers, the late fixes of 0.5.0, and a review of changed tests
+- [v-testing-recall-on-prints](v-testing-recall-on-prints.md): Independent test of recall, with a print-on-demand corpus

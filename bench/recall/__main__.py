@@ -6,9 +6,12 @@ import json
 import sys
 import tempfile
 from pathlib import Path
+from types import ModuleType
 
+from . import query_classes as query_classes_module
+from . import sources, suite
 from .query_classes import make_query_classes
-from .sources import CORPUS_NAMES, create_corpus
+from .sources import CORPUS_NAMES, GENERATED_SHAPES, create_corpus
 from .suite import measure_corpus
 
 HEADER = (
@@ -22,8 +25,29 @@ ROW_FORMAT = (
 )
 
 
+def format_epilog() -> str:
+    """Describe the corpora, stages and query classes with their docstrings."""
+
+    def get_body(module: ModuleType) -> str:
+        return str(module.__doc__).partition("\n\n")[2]
+
+    shapes = "".join(
+        f"{name:12} {str(shape.__doc__).splitlines()[0]}\n"
+        for name, shape in GENERATED_SHAPES.items()
+    )
+    return (
+        f"Corpora:\n{get_body(sources)}{shapes}\nStages:\n{get_body(suite)}\n"
+        f"Query classes:\n{get_body(query_classes_module)}"
+    )
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python -m bench.recall", description=__doc__)
+    parser = argparse.ArgumentParser(
+        prog="python -m bench.recall",
+        description=__doc__,
+        epilog=format_epilog(),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
     parser.add_argument("corpora", nargs="*", default=CORPUS_NAMES, help=", ".join(CORPUS_NAMES))
     parser.add_argument("--data-directory", type=Path, default=Path("build/recall"))
     parser.add_argument("--rows", type=int, default=2_000_000, help="of newly generated corpora")

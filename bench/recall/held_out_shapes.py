@@ -226,9 +226,55 @@ def make_turntables(random: Generator, row_count: int) -> Corpus:
     return assemble_corpus(random, vectors, products, (stored, absent))
 
 
+def make_prints(random: Generator, row_count: int) -> Corpus:
+    """Print on demand: each artwork is rendered on several blank garments, in several colors.
+
+    A row is the sum of a blank and an artwork, and the blank usually dominates. So the neighbors of
+    a row show other artworks, while the products with one artwork lie in separate clusters. Buyers
+    crop their photos to the print by any amount. Later uploads have new scenes and genres.
+    """
+    type_count, genre_count, era_count = 16, 200, 10
+    types, colors = sample_directions(random, type_count, 0.5), sample_directions(random, 12, 0.5)
+    scenes = sample_directions(random, era_count * type_count, 0.5)
+    genres = sample_directions(random, genre_count, 0.3)
+    print_sizes = random.permutation(np.geomspace(0.25, 1, type_count, dtype=np.float32))
+
+    def sample_artworks(eras: Indexes) -> Vectors:
+        genre_indexes = sample_popular(random, genre_count, len(eras)) + 20 * eras
+        return add_noise(random, genres[genre_indexes % genre_count], 1.5)
+
+    def sample_blanks(type_indexes: Indexes, backgrounds: Vectors) -> Vectors:
+        dyes = colors[sample_popular(random, len(colors), len(type_indexes))]
+        return normalize_vectors(types[type_indexes] + 0.5 * dyes + 0.5 * backgrounds)
+
+    def photograph_prints(artworks: Vectors, type_indexes: Indexes) -> Vectors:
+        blanks = sample_blanks(type_indexes, sample_directions(random, QUERY_COUNT, 0.5))
+        blanks *= random.uniform(0.1, 1, (QUERY_COUNT, 1))
+        prints = print_sizes[type_indexes, None] * artworks
+        return add_noise(random, normalize_vectors(blanks + prints), 0.15)
+
+    products = repeat_products(random.integers(1, 5, size=row_count), row_count)
+    product_count = products.max() + 1
+    artwork_by_product = repeat_products(random.geometric(0.15, product_count), product_count)
+    artwork_count = artwork_by_product.max() + 1
+    eras = np.arange(artwork_count) * era_count // artwork_count
+    artworks = sample_artworks(eras)
+    row_artworks = artwork_by_product[products]
+    row_types = sample_popular(random, type_count, product_count)[products]
+    photos = sample_blanks(row_types, scenes[eras[row_artworks] * type_count + row_types])
+    photos += print_sizes[row_types, None] * artworks[row_artworks]
+    vectors = add_noise(random, normalize_vectors(photos), 0.03)
+    rows = random.integers(row_count, size=QUERY_COUNT)
+    stored = photograph_prints(artworks[row_artworks[rows]], row_types[rows])
+    absent = photograph_prints(sample_artworks(eras[row_artworks[rows]]), row_types[rows])
+    merchants = sample_popular(random, MERCHANT_COUNT, artwork_count)[row_artworks]
+    return assemble_corpus(random, vectors, products, (stored, absent), merchants)
+
+
 HELD_OUT_SHAPES: dict[str, Shape] = {
     "activations": make_activations,
     "listings": make_listings,
+    "prints": make_prints,
     "seasons": make_seasons,
     "taxonomy": make_taxonomy,
     "ternary": make_ternary,

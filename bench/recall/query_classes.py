@@ -1,4 +1,19 @@
-"""The kinds of search whose recall is measured, each with its exact results."""
+"""The kinds of search whose recall is measured, each with its exact results.
+
+match, no match        A new photo of a stored product, or of an absent one.
+random vector          A random unit vector.
+limit 100              The recall of 100 products.
+small limit            `limit` is 1 to 3.
+other background       A stored photo, moved by up to the difference of two categories' means.
+time range             `uploaded_after` selects the last quarter of the images, at most 200,000.
+sees a tenth           Nine of ten merchants are hidden.
+named merchants        `merchant_ids` has 1 to 20 entries.
+other categories       `category_ids` omits the best match's category, or names one other.
+                       A category is a region of the vectors.
+fifth page             The fifth page of 100, through `exclude_product_ids`.
+hidden neighborhood    The merchants of the 100 nearest products block the buyer.
+delisted neighborhood  The 100 nearest products are delisted, and 1,000 for every tenth query.
+"""
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field

@@ -65,10 +65,12 @@ def photograph_designs(
 
 
 def make_isotropic(random: Generator, row_count: int) -> Corpus:
+    """Uniformly distributed vectors, with no structure at all."""
     return photograph_designs(random, np.arange(row_count), 0, 0, 0.5)
 
 
 def make_one_photo(random: Generator, row_count: int) -> Corpus:
+    """One photo per product, so that no rows share a node."""
     return photograph_designs(random, np.arange(row_count), 1, 0, 0.25)
 
 

@@ -1,4 +1,11 @@
-"""Creates any data set of the suite by name."""
+"""Creates any data set of the suite by name.
+
+reference    The synthetic corpus of `kestrel bench`.
+trained      The same with `--corpus trained`, which has the statistics of a real encoder.
+dense-*      One partition, about 10.5M images, of those at 750M or 2,250M. Ignores `--rows`.
+photos       ResNet-18 features of 240,000 augmented Fashion-MNIST images (Zalando Research).
+             Needs the extras of the client's example, and PYTHONPATH=clients/python/examples.
+"""
 
 import os
 from pathlib import Path

@@ -1,4 +1,10 @@
-"""Takes a corpus through a cluster's life cycle, and measures every query class at each stage."""
+"""Takes a corpus through a cluster's life cycle, and measures every query class at each stage.
+
+hot, uploaded  A tenth of the images, or all but 400,000, are imported. The rest are uploaded.
+hot, snapshot  Builders have replaced every hot graph.
+hot, split     `partition.max_rows` is lowered, so the partitions split.
+cold           Every image is handed off.
+"""
 
 import time
 from bisect import bisect_right
