@@ -256,6 +256,7 @@ def test_signal_leaves_no_file(signal_number):
     program = f"""
 import signal
 from kestrel_search.parquet import __main__, writer
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
 writer.csv.write_csv = lambda *arguments: signal.raise_signal({signal_number})
 __main__.main(["input", "--output", "output", "--ignore-other-fields"])
 """
