@@ -167,6 +167,7 @@ void CodeScanner::remove_failing_nodes() {
         resident_.nodes.select_rows(location.node_index, location.nearby_row).first_row;
     filter_.prefetch_tag(location.nearby_row);
   }
+  for (const NodeLocation& location : locations) filter_.prefetch_ordinal(location.nearby_row);
   // This pass has no unpredictable branch, so its cache misses overlap.
   std::size_t kept_count = 0;
   for (const NodeLocation location : locations) {

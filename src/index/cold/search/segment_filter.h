@@ -63,10 +63,13 @@ class SegmentFilter {
     masks_.prefetch_row(row_index);
     row_filter_.prefetch_attribute_run(row_index);
   }
-  // Reads the row's tag.
-  [[gnu::always_inline]] void prefetch_owner(std::uint32_t row_index) const {
+  // These two read the row's tag.
+  [[gnu::always_inline]] void prefetch_ordinal(std::uint32_t row_index) const {
     __builtin_prefetch(resident_.ordinals_by_owner.data() +
                        resident_.get_tag(row_index).owner_index);
+  }
+  [[gnu::always_inline]] void prefetch_owner(std::uint32_t row_index) const {
+    prefetch_ordinal(row_index);
     row_filter_.prefetch_attributes(row_index);
   }
 
