@@ -43,6 +43,7 @@ are single runs on a loaded machine, and show only large effects.
 - [cell-calibration](cell-calibration.md): One calibrator for both tiers: probes without searches, the joint rule, gaps and outliers
 - [cell-speed](cell-speed.md): The speed of the cell scan, and the hot index against SVS, ScaNN and Faiss
 - [scan-latency](scan-latency.md): Cache misses in the scan of cells, and other speedups that leave the answers unchanged
+- [index-figures](index-figures.md): Earlier figures of the indexes against DiskANN, an inverted file and Qdrant
 - [hot-cells](hot-cells.md): Cells in the hot index
 - [best-match-radius](best-match-radius.md): The radius of the search for the best match
 - [hits-in-other-regions](hits-in-other-regions.md): Later hits in a second region, or in a tight cluster of another partition

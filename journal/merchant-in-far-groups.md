@@ -27,6 +27,9 @@ Measured on `make_garment_kind_dataset` with the seeds 1 to 6, as 5,400 searches
 The near factors are unchanged, so only a search whose hit is farther than those of 98% of the stored photos does more work. The seeds 7 and 8, which took no part
 in the choice, had no miss either. Files keep the calibration of their build, and those of release 0.4.0 get the new one when they are converted.
 
+In the cost check on rebuilt full partitions, counted work rose by at most 0.9% in the classes with and without a match, with a tenth visible and with named merchants, and in the hot tier's
+planted and random classes. Recall changed by at most 0.001, and no answer lacked its best match.
+
 ## Tests
 
 `FindsTheBestMatchOfAMerchantOfAnotherGarmentKind`, in both tiers. Their data had 9 and 21 misses before, and they allow 3.
