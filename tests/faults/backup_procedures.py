@@ -29,7 +29,7 @@ def create_backup(session: OperatorSession) -> None:
             print_event(f"  backup failed: {command.read_output().splitlines()[-1][:300]}")
             shutil.rmtree(output, ignore_errors=True)
             return None
-        match = re.search(r"position (\d+)", command.read_output())
+        match = re.search(r"Backed up .* at log position (\d+)", command.read_output())
         assert match, command.read_output()
         arguments, result = {"output": str(output)}, {"position": int(match[1])}
         return session.workload.recorder.add_command("backup", started_at, arguments, result)
