@@ -1,6 +1,6 @@
 # Cluster tests under sanitizers, the late fixes of 0.5.0, and a review of changed tests
 
-A [heap overflow](v-finished-read-waits-for-slot.md) in the gateway needed overload, and CI runs only the main job under a sanitizer. All runs below were on 8 shared cores at a load average of 150 to 340.
+A [heap overflow](v-finished-read-waits-for-slot.md) in the gateway needed overload, and CI runs only the main job under a sanitizer. All runs below were on 8 shared cores at a load average of 75 to 340.
 
 ## Sanitizers
 
@@ -12,12 +12,17 @@ Of the existing tests below, none reported the overflow on that binary.
 | ASan with UBSan: 161 tests of overload, gray failures, draining, peer repair, erasure, retention, backups, site loss, appends, `keep_unchanged` and attributes | f37f37c9 | None |
 | ASan: the overload campaign, seed 0 | e2cb605c | None |
 | ASan: the fault campaign, seed 41, until its first clock step | f37f37c9 | None |
-| TSan: the campaign's prototype with 120 connections, and the 15 longest tests of gray failures, draining, expiry, attributes and erasure | 0f0f95d9 | None |
+| ASan: the operations campaign, seed 42, with appends, a backup, evictions, a store outage and 49 faults, without its final restores | e2cb605c | None |
+| TSan: the overload campaign, seed 2, for 60 s, and 7 tests of `keep_unchanged` and erased products | e2cb605c | None |
+| TSan: the campaign's prototype with 120 connections, and 15 tests of gray failures, draining, expiry, attributes and erasure | 0f0f95d9 | None |
 
-Three ASan tests failed while their clusters started, one of them for a port in use, and passed when repeated. Under TSan, the campaign of gray failures and one race of an erasure failed without a report. A timeout of the whole run
+Three of the repository's tests failed under ASan without a report: a port in use, a 401 and a gateway's exit. All may be port collisions, and they passed when repeated. Under TSan, the campaign of gray failures and one race of an erasure failed without a report. A timeout of the whole run
 lost their tracebacks; the second passed when repeated.
 
-**Blind spots.** A node hangs at its start under both ASan and libfaketime, so clock steps cannot run. The coordinator allocates its reads from a pool, which hides a use after free from ASan.
+**A false `lost_write`.** The operations campaign reported a backup at position 100000132802, below the required 100000286931. A restore showed that it was at 100000290476.
+The backup took 28 s and so logged its progress, whose position the harness read instead of the result's. The pattern now matches only the final line.
+
+**Blind spots.** A node did not start under both ASan and libfaketime, so clock steps cannot run. The coordinator allocates its reads from a pool, which hides a use after free from ASan.
 The known overflow was visible only because it wrote beyond `end()`. Protobuf, Abseil and OpenSSL are not instrumented.
 
 I also read the coordinator, the tiers' attempts, the HTTP connection's cancellation and eviction, the reach monitor, the read queue, its workers and the fibers for references that outlive their objects, and found none.
