@@ -90,3 +90,9 @@ The history checker cannot know which products a read found, so with attributes 
 
 **Not solved:** products in which the merchant has no image any more. After a rebuild, no file says whose a deleted imported product was. A moved one needs an erasure that ends at the move,
 and `StoredErasure` has only its own position. A merchant ID in each change would solve both, but needs a new field, and a client that sends it.
+
+## The price of erasing a merchant's products (K92)
+
+The fix of K70 records a merchant's products as erased products. Imports skip every row of an erased product, so they also skip another merchant's rows with that product ID.
+A narrower rule must know why a product was erased, which needs a new stored field. We kept the fix: every merchant that has changed a price met K70, while K92 needs a product ID
+that passes to another merchant through an import, deletes nothing, and is avoided by an upload.
