@@ -52,9 +52,13 @@ find them, but the author of the search core estimates that at 5 to 7 times the 
 
 docs/recall.md has the figures at 500,000 rows, and says which runs did not finish.
 
-- `activations`, fifth page: 2 of 166 answers lacked the best match, in two stages. That sample cannot separate 1.2% from the
-  target. The first hit of a later page is often one that all earlier pages missed, so it is a hard one by selection.
-- `taxonomy`, cold, other background: 8 of 500 answers were below 0.5, at a recall of 0.969. The cause was not examined.
+- K94, `activations`, fifth page: 2 of 166 answers lacked the best match after the rebuild, and 2 in the cold tier. A repeat with
+  `--classes "fifth page" --queries 3600` gave 18 of 600 after the rebuild, and none before it or after the split. So it depends on
+  the index, not on the precision of the vectors. The first hit of a later page may be one that all earlier pages missed, which is
+  hard by selection. Imports of 100,000 and 250,000 rows into two partitions missed none of 200, so there is no small test yet.
+- K94, cold, other background, of 500 answers: 8 were below 0.5 on `taxonomy` and 6 on `trained`, and 5 lacked the best match on
+  `reposts`. The cause was not examined.
+- `isotropic` was stopped during its cold fifth pages, for lack of time.
 - `prints`, cold, fifth page: one search was still partial after 60 s of retries, which ended the run. A search beyond its work
   budget needs idle capacity, and the machine had none. That explanation was not confirmed on an idle machine.
 
