@@ -351,3 +351,6 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [rolling-restart](rolling-restart.md): Cold timeouts in a rolling restart on shared cores
 - [v-sanitizers-and-late-fixes](v-sanitizers-and-late-fixes.md): Cluster tests under sanitizers, the late fixes of 0.5.0, and a review of changed tests
 - [v-testing-recall-on-prints](v-testing-recall-on-prints.md): Independent test of recall, with a print-on-demand corpus
+- [command-timing](command-timing.md): The commands and endpoints of 0.5.0, timed, and the peak during an erasure
+- [release-comparison](release-comparison.md): Four releases on one machine
+- [figures-before-0.5.0](figures-before-0.5.0.md): Earlier figures of endpoints, handoffs and eviction

@@ -109,7 +109,7 @@ log. Mask checkpoints have the answer, but by index row, which row files do not 
 
 ## The simulated year
 
-[The last run](../docs/background-work.md#a-simulated-year), in bytes per image and replica:
+[The last run](figures-before-0.5.0.md#a-simulated-year), in bytes per image and replica:
 
 | Month | Partitions, hot / cold | Segments per cold partition | Memory, hot / cold | Disk, hot / cold | Store | Builder CPU, us | Builder writes, kB | Recall, hot / cold |
 |---|---|---|---|---|---|---|---|---|
