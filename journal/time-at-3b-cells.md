@@ -11,7 +11,7 @@ and up to what rate? No single machine holds 3B images. The smallest cluster tha
 
 ## Method
 
-Everything is **measured** once, unless it is a limit or marked otherwise. [docs/performance.md](../docs/performance.md#3-billion-images) has the layout, the commands and the results of the failures.
+Everything is **measured** once, unless it is a limit or marked otherwise. [The last section](#layout-rates-and-failures) has the layout, the commands and the results of the failures.
 The import ran at `1d0e4761` with the new [ID filters](id-directory.md), and gave products four attributes. Its planner chose 151 hot partitions of 5M images, against 102 in the last run, and 140 cold ones.
 Sixteen machines of 8 cores would have 49 hot ones. Hot snapshots were on a second volume.
 
@@ -61,13 +61,13 @@ The match round took 30 ms of hot CPU in the last run. The last two rows are fro
 
 ## Other runs
 
-The manual has the rates on the final binaries. These had other conditions. Pairs are `tiers=hot` / `all`.
+The last section has the rates on the final binaries. These had other conditions. Pairs are `tiers=hot` / `all`.
 
 | Load | Complete | Median, ms | p99, ms | Conditions |
 |---|---|---|---|---|
 | 2,000/s, three runs | 99.98% to 100% | 20 to 37 / 28 to 52 | 97 to 164 / 117 to 195 | Three or six gateways were filling their ID filters |
 | 6,000/s | 99.8% / 99.3% | 61 / 83 | 308 / 340 | Likewise. Two gateways lost 40% to 50% of their time to their hosts |
-| 4,000/s | 100% | 26 / 38 | 129 / 168 | As in the manual |
+| 4,000/s | 100% | 26 / 38 | 129 / 168 | As in the last section |
 | 500/s with `search.parallel_partitions` | 100% | 49 / 63 | 142 / 175 | On another gateway than its control, so it proves nothing. It took 20% more hot distances |
 
 In the run of 10 minutes, the history checker sent 21 searches/s, of which a third were partial. Server CPU was 48 cores with it and the jobs, and 30 without. About one answer of `bench` per second was partial throughout, and up to 8 for a minute and a half around the repair.
@@ -102,3 +102,63 @@ The disks were 8% busy at 8,000/s, with 56,000 reads per second. Memory stayed a
 - **When the zone returned**, 405 answers were partial and 113 refused within 5 s. We did not trace them.
 - The probe of the first power loss did not start, so that run has only the nodes' times.
 - Not run: a zone that stays down for more than 90 s, a stock filter, which `bench` lacks, and machines of 8 cores. Import tasks still compute and send in turn.
+
+## Layout, rates and failures
+
+These stood in the manual until the [run with large hot machines](time-at-3b-large-hot.md).
+
+The machines were virtual ones on Zen 4 hosts, with 4 GiB per core, in three zones, with HTTPS and mutual TLS. A message's round trip took 2.7 ms at the median and 18 ms at p99.
+The hosts withheld a tenth of the search machines' CPU time, and half on the worst.
+
+```sh
+kestrel import --config cluster.toml --synthetic 0:3000000000 --with-attributes --shard I/64
+kestrel bench --gateway URLS --ca-file tls/ca.crt --key-file admin.key --images 3000000000 --with-attributes \
+  --state-file bench.state --search-rate RATE --duration-s SECONDS [--handoff-images COUNT] [--mixed]
+```
+
+| Role | Machines x cores | Memory in use | Cores in use at 2,000/s; at 6,000/s |
+|---|---|---|---|
+| Hot nodes, 151 partitions | 64 x 2 | 249 GB | 18; 40 |
+| Cold nodes, 140 partitions | The same | 167 GB, and 966 GB of disk | 9; 19 |
+| Gateways | 5 x 4 | 6.2 GB each, or 0.13 GB for the two without ID filters | 2.5; 4.7 |
+| Log and controllers | 5 x 2 | 1.8 GB | 1; 1 |
+| Builders; MinIO | 2 x 4; 80 x 2 | | |
+
+The virtual network and the kernel took another 17 and 24 cores.
+
+### Rates
+
+With one search machine down and no object store, for 12 to 30 s each. Gateways ran commit `4e6b351`, and the other nodes `7433a57`. Ranges are two runs.
+
+| Searches/s | Complete | Median, ms | p99, ms | Server CPU per search, ms |
+|---|---|---|---|---|
+| 500 | 100% | 14 / 24 to 25 | **61 to 66** / 108 to 116 | 31 |
+| 2,000 | 100% | 16 to 17 / 26 | **66 to 84** / 109 to 121 | 15 to 16 |
+| 6,000 | 100% / 99.94% | 30 / 45 | **133 / 203** | 11 |
+| 8,000 | **99.85% / 99.0%** | 58 / 81 | **262 / 314** | 10 |
+| 10,000 | **91% / 83%** | 163 / 201 | **399 / 419** | 10 |
+| 2,000, only `tiers=all` | 99.97% | 32 | **152** | 25 |
+| 2,000, mixed peak | **99.90% / 99.65%** | 21 to 22 / 35 to 36 | **108 to 127 / 169 to 207** | 28 |
+
+In the mixed peak, searches with a price filter were 99.2% / 95% to 96% complete. Every class had a recall of at least 0.987, and none of 2,000 sampled answers lacked the best match.
+
+| Search | Partitions | Messages |
+|---|---|---|
+| Evening peak | 16 / 30 | 9 / 18 |
+| Without a match, or by a buyer who sees a tenth | 33 / 64 | 19 / 37 |
+| With a price filter | 71 / 112 | 27 / 51 |
+| Naming merchants | 108 / 207 | 35 / 87 |
+
+### Failures and jobs
+
+Each ran once, at commit `4e6b351` unless the row names another.
+
+| Run | Result |
+|---|---|
+| 2,000/s for 10 minutes, with a handoff, a destroyed machine and the history checker, whose searches are expensive | No violation in either. Recall 0.984 / 0.988, and 1 of 1,500 best matches missing. **Failed**: p99 139 / 168 ms, and 99.93% / 99.89% complete |
+| Its handoff of 5M images; its repair | 113 s, and 134 s until hot memory was free; both replicas were restored within 250 s |
+| One zone cut off for 40 s at 2,000/s | From 5 s on, 0.04% of answers were partial, and 0.15% failed because `bench` tried that zone's gateway. When it returned, 3% were incomplete for 8 s |
+| Power loss of every node, soon after the import | Every replica served after 54 s |
+| Power loss of the log and search nodes after 400,000 writes, at `7433a57` | Complete answers after **85 s**. The log took 25 s of that to apply its entries again, and now takes a snapshot after 100,000 |
+| A gateway's ID filters | Filled in 5 minutes, on 1.2 cores |
+| Import with 64 shards and 46 builders of 4 cores, at `1d0e476` | 33 minutes, limited by the object store |
