@@ -479,8 +479,8 @@ components:
       minimum: -1
       maximum: 1
       description: >-
-        The cosine similarity with the stored vector, which is within 0.0001 of that with the
-        uploaded one.
+        The cosine similarity with the stored vector, which is within about 0.0003 of that with
+        the uploaded one.
     Vector:
       {type: array, minItems: 64, maxItems: 64, items: {type: number}, examples: [&vector [
         1,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,

@@ -65,7 +65,7 @@ Median milliseconds of one run each. The runs of `02bdd8e0` had attributes and 4
 
 - The slowest request erases 1,000 merchants: 0.1 ms per merchant at both sizes, even without images. It was not profiled, because erasures are rare.
 - `keep_unchanged` takes 7 times as long as a plain replacement of 1,000 images, and twice as long for one, because it looks up each image.
-- At 8M images, `exact` with `tiers=all` had a recall of 0.997 in 32 searches, which is one hit. The proof treats scores within 1e-4 as equal, and the recall within 1e-5. That hit was not examined.
+- At 8M images, `exact` with `tiers=all` had a recall of 0.997 in 32 searches, which is one hit. The proof treats scores within 1e-4 as equal, and the recall within 1e-5. That hit was not examined, but [rounding causes that rate](v-testing-recall-on-prints.md#proofs-through-a-gateway).
 
 | Case | 100,000 images | 8M | 0.4.0, 8M |
 |---|---|---|---|

@@ -55,13 +55,62 @@ docs/recall.md has the figures at 500,000 rows.
 - K94, `activations`, fifth page: 2 of 166 answers lacked the best match after the rebuild, and 2 in the cold tier. A repeat with
   `--classes "fifth page" --queries 3600` gave 18 of 600 after the rebuild, and none before it or after the split. So it depends on
   the index, not on the precision of the vectors. The first hit of a later page may be one that all earlier pages missed, which is
-  hard by selection. Imports of 100,000 and 250,000 rows into two partitions missed none of 200, so there is no small test yet.
-- K94, cold, other background, of 500 answers: 8 were below 0.5 on `taxonomy` and 6 on `trained`, and 5 lacked the best match on
+  hard by selection. Imports of 100,000 and 250,000 rows into two partitions missed none of 200. The next section has the cause.
+- K95, cold, other background, of 500 answers: 8 were below 0.5 on `taxonomy` and 6 on `trained`, and 5 lacked the best match on
   `reposts`. The cause was not examined.
 - `prints`, cold, fifth page: one search was still partial after 60 s of retries, which ended the run. A search beyond its work
   budget needs idle capacity, and the machine had none. A second run of the last three classes, at a lower load,
   completed, and the table includes it.
 
+## Open: K94, the group factor is 0
+
+Measured at 49e33d8c. The suite's case repeats exactly: the same 18 of 600 queries in two clusters. Each missing product ranks between
+about 100 and 350, so an earlier page should have had it. `exact_first_hit` finds all 18. A temporary build changed the hot tier's
+rule for the first hit, for the fifth page only:
+
+| Rule for the first hit | Missing, of 600 in the suite | Of 300 in one partition of 200,000 rows | Distances there |
+|---|---|---|---|
+| Unchanged | 18 | 72 | 20,600 |
+| Times `compute_page_widening`, as in the cold tier | 15 | 62 | 36,900 |
+| `first_hit` instead of `joint_first_hit` | 18 | | |
+| Cell factor 1 | 18 | 72 | 20,700 |
+| Code factor 1 | 15 | | |
+| Node or photo factor 1 | 18 | | |
+| **Group factor 1** | **0** | **0** | 21,900 |
+
+Except for the first two rows, the suite's column repeats only the 18 queries. My first guess was the second row, and it was wrong.
+
+**The cause.** In the one partition, which has 41 groups, the calibrated group factor for hits that are not far is 0.000, for the first
+and for the last hit. Every scan includes the 12 nearest groups, so `find_scan_factors` asks no factor for a probe in them, and the
+probes, which are first and tenth hits, evidently lie there. The 400th hit often does not. `scale_factors` multiplies, so
+neither the page's widening nor `search.effort` raises a factor of 0. The far factors (0.72 and 0.31) apply only below `min_near_score`,
+which is 0.97, and the suite's failing pages end at about 0.99. Pages 1 to 5 lack the best match in 0%, 0.3%, 1.7%, 13% and 24% of the answers.
+
+**A fix** must let the group stage grow with the rank of the hit, which is the limit plus the excluded products. It could use the far group factor
+on later pages, which is stored already but was not tried, or the factor 1, which costs 6% more distances here. A full partition has far more groups, so either needs
+the cost check. The cold tier has the same rule, and its 2 misses of 166 were not examined.
+
+**The test** imports 200,000 rows into one partition. With 80,000, 120,000 or 150,000, all 300 fifth pages were exact scans, which probably explains the
+small imports above. With 300,000, 60 missed. The test misses 21 of 100 in each of six runs, on 2 to 6 cores, and would pass only with none.
+
+## Proofs through a gateway
+
+`reference` and `activations`, each with 150,000 rows in 6 hot and 4 cold partitions; 8,000 rows were uploaded and 3,000 deleted. Each got
+1,500 queries (photos, random vectors and sums of two rows) with all three values of `accuracy`, and limits of 1, 10 and 100. Four in seven had a filter:
+a price that passes 50%, 10% or 1%, or a price and a merchant's rating. No write ran meanwhile.
+
+| NumPy's brute force over | Largest loss of score at any rank of `exact` | At a first hit with `is_first_hit_exact` | Hits below the last true one by 1e-5, limit 10 |
+|---|---|---|---|
+| The uploaded float32 vectors | 2.7e-4 | 5.5e-5 | 10 of 9,000 on `reference`, 2 on `activations` |
+| **The 12-bit codes of `FineVector`** | 4.6e-6 | 1.2e-7 | 0 |
+
+- **No proof was wrong**, in 6,000 requested proofs and 2,183 default answers with `is_first_hit_exact`. No hit violated a filter.
+- **The one miss of 320 in [the timing run](command-timing.md) fits rounding.** That benchmark ties scores within 1e-5. At 10 of 9,000, 320 hits
+  have such a miss in 30% of the runs, and scores lie closer at 8M images. Its queries had a random seed, so that hit cannot be examined.
+- **The documented precision of 0.0001 was too tight.** The error of a hit's score has a standard deviation of up to 4.2e-5, exceeds 1e-4 for up to 2% of the hits of
+  random vectors, and reached 2.0e-4. Over all rows it reached 2.8e-4. The documents now say about 0.0003. They also named float16 as the cause.
+- I first emulated the 10-bit codes of quantization.h, whose comment still calls them the reported score. Their error is four times as large.
+
 ## Not done
 
-The suite's `dense-*` and `photos`; `prints` at full density in the cold tier; attribute filters; the proofs through a gateway.
+The suite's `dense-*` and `photos`; `prints` at full density in the cold tier; recall under attribute filters; proofs through a gateway at full density.
