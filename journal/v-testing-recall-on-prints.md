@@ -62,7 +62,7 @@ docs/recall.md has the figures at 500,000 rows.
   budget needs idle capacity, and the machine had none. A second run of the last three classes, at a lower load,
   completed, and the table includes it.
 
-## Open: K94, the group factor is 0
+## Fixed: K94, the group factor is 0
 
 Measured at 49e33d8c. The suite's case repeats exactly: the same 18 of 600 queries in two clusters. Each missing product ranks between
 about 100 and 350, so an earlier page should have had it. `exact_first_hit` finds all 18. A temporary build changed the hot tier's
@@ -86,12 +86,25 @@ probes, which are first and tenth hits, evidently lie there. The 400th hit often
 neither the page's widening nor `search.effort` raises a factor of 0. The far factors (0.72 and 0.31) apply only below `min_near_score`,
 which is 0.97, and the suite's failing pages end at about 0.99. Pages 1 to 5 lack the best match in 0%, 0.3%, 1.7%, 13% and 24% of the answers.
 
-**A fix** must let the group stage grow with the rank of the hit, which is the limit plus the excluded products. It could use the far group factor
-on later pages, which is stored already but was not tried, or the factor 1, which costs 6% more distances here. A full partition has far more groups, so either needs
-the cost check. The cold tier has the same rule, and its 2 misses of 166 were not examined.
+**The fix.** Excluded products can exhaust the nearest groups, as a filter can, and the far factor is calibrated for that. So a hot search
+with excluded products uses the far group factor for its first hit. Work is the charged microseconds on the cost check's hot partition of 15.3M rows,
+with 40 queries and temporary classes that exclude the nearest products:
+
+| Group factor with excluded products | Missing, of 300 | Work with 1, 10 and 400 excluded |
+|---|---|---|
+| Unchanged | 72 | 1,649; 2,716; 9,068 |
+| 1 | 0 | 1,802; 2,828; 9,081 |
+| **The far factor** | 0 | 1,664; 2,731; 9,068 |
+| At least the far factor times (widening - 1) | 0 | 1,649; 2,716; 9,068 |
+
+The last is as good here, but its formula has no calibration. The suite's case now misses 0 of 600. The work of `match` and `no-match` is unchanged
+(143 and 1,677, with 60 queries). No answer of the full partition lacked its best match, with any rule.
+
+The cold tier is unchanged. It raises the group factor to 1 where that is cheap, and its 2 misses of 166 were not examined, so they are part of K95.
+The last hit's group factor is still 0 in such an index, so earlier pages can still miss a product, which a later page then returns.
 
 **The test** imports 200,000 rows into one partition. With 80,000, 120,000 or 150,000, all 300 fifth pages were exact scans, which probably explains the
-small imports above. With 300,000, 60 missed. The test misses 21 of 100 in each of six runs, on 2 to 6 cores, and would pass only with none.
+small imports above. With 300,000, 60 missed. Without the fix, `test_later_pages.py` misses 21 of 100 in each of six runs, on 2 to 6 cores. It passes only with none.
 
 ## Proofs through a gateway
 

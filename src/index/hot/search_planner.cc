@@ -256,6 +256,12 @@ class IndexSearch {
     cells::StopRule rule{
         .first_hit =
             scale_factors(follows_walk ? rules.joint_first_hit : rules.first_hit, query_.effort)};
+    // The group factor of a near hit relies on the nearest groups, which every scan includes, and
+    // may be 0. Earlier pages can exhaust those groups, as a filter does for a far hit.
+    if (!query_.excluded_product_ids.empty()) {
+      rule.first_hit->near_factors[cells::kGroupStage] =
+          rule.first_hit->far_factors[cells::kGroupStage];
+    }
     if (seeks_last_hit)
       rule.last_hit = scale_factors(rules.*last_hit_rule, query_.effort * widening_);
     const bool is_proof = rule.first_hit->near_factors == cells::kExactRule.near_factors;

@@ -1,4 +1,4 @@
-"""A product that the earlier pages have missed is the best match of the fifth page."""
+"""The best match of a later page can lie outside the groups of cells that every scan includes."""
 
 import numpy as np
 
@@ -11,14 +11,12 @@ from bench.recall.suite import (
     measure_class,
     wait_until_indexed,
 )
-from tests.known_issues.expectation import check_promise, known_issue
 
 # With 150,000 rows, an exact scan is cheaper than a scan of the cells, and misses nothing.
 ROW_COUNT = 200_000
 QUERY_COUNT = 100
 
 
-@known_issue(reason="the scan for the best match rejects the group of cells that holds it")
 def test_fifth_page_has_its_best_match(cluster):
     corpus = make_activations(np.random.default_rng(1), ROW_COUNT)
     cluster.gateway.change_visibility(np.unique(corpus.merchant_ids).tolist(), mode="public")
@@ -29,5 +27,4 @@ def test_fifth_page_has_its_best_match(cluster):
     measurement = measure_class(cluster, corpus, "hot", searches)
 
     assert measurement.recall >= MIN_RECALL
-    missing_best_share = measurement.missing_best_share
-    check_promise(missing_best_share < MAX_MISSING_BEST_SHARE, f"{missing_best_share=}")
+    assert measurement.missing_best_share < MAX_MISSING_BEST_SHARE
