@@ -88,3 +88,23 @@ The IDs are those of the 0.3.0 review. "Scripts" means that R or S test single c
 - **The same run, 627 reads.** They all lacked the image of the third find. With that one deletion added, the history has no violation. The workload now gives a different set of images a different version.
 - **A, seed 9104, three deletions** were stale although the image's last upload had no version. Each had been saved by a versioned `PUT` and uploaded again under 0.4.0,
   which `DeletionVersions` in the OpenAPI file lists as an exception. Seed 957 sends no versioned deletions of images.
+
+## After the last fixes
+
+The runs above were repeated on `de44afe3`, with new seeds, at load averages of 90 to 130. Only the hot tier's rule for later pages (K94) changed afterwards.
+
+| Runs | Result |
+|---|---|
+| A, seeds 77411, 77412 and 77417; H, 77413 and 77414; C, 77415; O, 77416 | All pass |
+| U: stored data, the feature gate and a rolling upgrade from 0.4.0 | All pass |
+| R and S | The same documented limits as before. Nine scripts timed out or failed their set-up under that load, and none showed its bug. Two passed a second run, and the other seven passed on quieter cores |
+
+The 0.4.0 review's scripts on zones had failed on saturated cores. They ran again on `de44afe3`, once each, on eight cores of their own:
+
+| Script | Adaptation | Result |
+|---|---|---|
+| `zone_loss.py` | Declares `node.zone` | Passes: from 5 s to 85 s, none of 16,048 searches failed. On shared cores it had failed twice, with cold timeouts |
+| `gray_failures.py` | Omits each fault's first 3 s | Passes. On shared cores its control had failed twice |
+| `rolling_restart.py` | Each search machine has its own core. Its load and assertions are unchanged | Passes. The original, with shared cores, usually fails |
+| `zone_loss_full.py` | Declares `node.zone` | **Fails.** No search failed and nothing was lost. But the repair filled two hot nodes, and 116 uploads got 429 between 165 s and 177 s after the loss, during the handoff that followed. Not fixed |
+| `log_majority.py`, `zone_outage_and_log_restart.py` | Not repeated | **Fail**, for the [documented limit](log-during-zone-outage.md) |
